@@ -109,6 +109,8 @@ type Health struct {
 	HealthSummary
 	// Projects is ordered worst first.
 	Projects []ProjectHealth `json:"projects"`
+	// FailedDisks has the added disks of all devices that are offline or failing.
+	FailedDisks []FailedDisk `json:"failed_disks,omitempty"`
 }
 
 // HealthSummary adds up the health of projects. Its state is short if any project is, and otherwise unknown if any is.

@@ -21,6 +21,8 @@ type Status struct {
 	Catalog Project `json:"catalog"`
 	// Health is the recent health of the projects in the pool. It is absent if there are none.
 	Health *HealthSummary `json:"health,omitempty"`
+	// Disks has the added disks.
+	Disks []Disk `json:"disks,omitempty"`
 	// Purges has the purges and prunes whose bytes this device has yet to delete.
 	Purges []Purge `json:"purges,omitempty"`
 

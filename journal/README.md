@@ -23,7 +23,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Counting copies by physical disk](copies-by-disk.md)
 - [Tables of contents in packs](pack-tables.md)
 - [Footage through `get`, `put` and `offload`](data-path.md)
-- [Several disks for one peer: a design](several-disks.md)
+- [Several disks for one peer](several-disks.md)
 - [Holding records, placement and repair in the pool](pool.md)
 - [One fsync for a small put](shared-fsync.md)
 - [The pool on real processes and machines](pool-on-real-processes.md)

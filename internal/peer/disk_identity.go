@@ -7,11 +7,19 @@ import (
 )
 
 // DiskIdentity returns the physical disks of the store. Copies on devices that share one count once.
-func (p *Peer) DiskIdentity() disk.Identity { return p.diskIdentity }
+func (p *Peer) DiskIdentity() disk.Identity {
+	identity := p.diskIdentity
+	if !p.hasOwnDisk {
+		for _, added := range p.store.ListDiskIdentities() {
+			identity = identity.Union(added)
+		}
+	}
+	return identity
+}
 
 // identifyDisks runs once the store is open.
 func (p *Peer) identifyDisks(options Options) (err error) {
-	if options.HasOwnDisk {
+	if p.hasOwnDisk = options.HasOwnDisk; p.hasOwnDisk {
 		p.diskIdentity = disk.Simulate(p.DeviceID().String())
 		return nil
 	}

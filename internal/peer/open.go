@@ -43,6 +43,8 @@ type Options struct {
 	ClockOffset time.Duration
 	// HasOwnDisk makes the directory count as a physical disk of its own. It is for tests and demos on one machine.
 	HasOwnDisk bool
+	// DiskTimeout is store.Options.DiskTimeout.
+	DiskTimeout time.Duration
 	// isStopped opens only the store and the catalog, and starts neither links nor background tasks.
 	isStopped bool
 	// readOnlyCause, if set, is why the directory cannot be written.
@@ -80,7 +82,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	}
 	steps := []func() error{
 		func() error { return p.loadIdentity(options) }, func() error { return p.beginMigration(options.FS) }, p.loadState,
-		func() error { return p.openStore(options.FS) }, p.openReplica, p.finishMigration,
+		func() error { return p.openStore(options) }, p.openReplica, p.finishMigration,
 	}
 	if !options.isStopped {
 		steps = append(steps, func() error { return p.identifyDisks(options) }, p.startReplication)
@@ -168,11 +170,13 @@ func (p *Peer) removeAPIAddress() error {
 	return os.RemoveAll(filepath.Join(p.directory, config.APIAddressFileName))
 }
 
-func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
+func (p *Peer) openStore(options Options) (err error) {
+	device := p.DeviceID()
 	p.store, err = store.Open(store.Options{
-		FS: fileSystem, Directory: p.readOnly.originalDirectory, ScratchDirectory: p.getScratchDirectory(), KeepsBallast: true,
+		FS: options.FS, Directory: p.readOnly.originalDirectory, ScratchDirectory: p.getScratchDirectory(), KeepsBallast: true,
 		Logger: p.logger, OnClaimLoss: p.catchUp.RecordLoss, OnClaimDropped: p.restartCatchUp, Owners: replica.ListIndexOwners(),
 		ListClaimChunks: listClaimChunks, IsClaim: isClaim, GetPrivacy: p.getPrivacy,
+		Owner: device[:], RepairDelay: p.config.RepairAfter, DiskTimeout: options.DiskTimeout, SharesFileSystems: options.HasOwnDisk,
 		ReserveBytes: max(1, p.config.ReserveBytes), // The store reads 0 as its default.
 	})
 	if err != nil {

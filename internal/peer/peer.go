@@ -50,6 +50,7 @@ type Peer struct {
 	logger       *slog.Logger
 	clockOffset  time.Duration
 	diskIdentity disk.Identity
+	hasOwnDisk   bool
 
 	bus          event.Bus
 	catchUp      *catchup.Tracker

@@ -24,8 +24,10 @@ import (
 // travels with its age, which each device advances by its own clock, so "last seen" compares no clocks.
 
 const (
-	statusMagic    = "PMS\x01"
-	maxReleaseSize = 64
+	statusMagic        = "PMS\x01"
+	maxReleaseSize     = 64
+	maxFailedDiskCount = 8
+	maxDiskPathSize    = 200
 	// A device replaces its record when it is asked for it after statusLifetime, or by a listing after freshStatusLifetime.
 	statusLifetime      = time.Hour
 	freshStatusLifetime = 5 * time.Second
@@ -43,6 +45,8 @@ const (
 type DeviceStatus struct {
 	Release   string
 	FreeBytes int64
+	// FailedDisks has the paths of the added disks that are offline or failing.
+	FailedDisks []string
 	// LastSeen is by this device's clock.
 	LastSeen time.Time
 }
@@ -70,6 +74,9 @@ func decodeStatus(data []byte) (statusRecord, error) {
 	}
 	r := statusRecord{device: claim.DeviceID(decoder.ReadRef()), counter: uint64(decoder.ReadBounded(math.MaxInt64)), data: data}
 	r.FreeBytes, r.Release = decoder.ReadBounded(math.MaxInt64), string(decoder.ReadFixed(int(decoder.ReadBounded(maxReleaseSize))))
+	for decoder.Len() > 0 && len(r.FailedDisks) < maxFailedDiskCount {
+		r.FailedDisks = append(r.FailedDisks, string(decoder.ReadFixed(int(decoder.ReadBounded(maxDiskPathSize)))))
+	}
 	return r, decoder.Finish()
 }
 
@@ -108,21 +115,31 @@ func (s *Service) listStatuses() (records []statusRecord, err error) {
 }
 
 func (s *Service) getOwnStatus() DeviceStatus {
-	return DeviceStatus{Release: s.options.Release[:min(len(s.options.Release), maxReleaseSize)], FreeBytes: s.options.Store.FreeBytes(), LastSeen: time.Now()}
+	status := DeviceStatus{Release: s.options.Release[:min(len(s.options.Release), maxReleaseSize)], FreeBytes: s.options.Store.FreeBytes(), LastSeen: time.Now()}
+	for _, added := range s.options.Store.ListDisks() {
+		if added.Problem != nil && len(status.FailedDisks) < maxFailedDiskCount {
+			status.FailedDisks = append(status.FailedDisks, added.Path[:min(len(added.Path), maxDiskPathSize)])
+		}
+	}
+	return status
 }
 
-// publishStatus replaces this device's record if it is older than lifetime or from before the start. A device that has lost
+// publishStatus replaces this device's record if it is older than lifetime, from before the start, or has other failed disks. A device that has lost
 // its counter adopts it from its own record, which a pull brings back.
 func (s *Service) publishStatus(lifetime time.Duration) error {
 	s.statuses.mutex.Lock()
 	defer s.statuses.mutex.Unlock()
 	r, err := s.readStatus(s.self)
-	if age := time.Since(r.LastSeen); err != nil || (s.statuses.hasPublished && age >= 0 && age < lifetime) {
+	current := s.getOwnStatus()
+	if age := time.Since(r.LastSeen); err != nil || (s.statuses.hasPublished && age >= 0 && age < lifetime && slices.Equal(r.FailedDisks, current.FailedDisks)) {
 		return err
 	}
-	r = statusRecord{DeviceStatus: s.getOwnStatus(), device: s.self, counter: r.counter + 1}
+	r = statusRecord{DeviceStatus: current, device: s.self, counter: r.counter + 1}
 	data := binary.AppendUvarint(binary.AppendUvarint(append([]byte(statusMagic), s.self[:]...), r.counter), uint64(r.FreeBytes))
 	data = codec.AppendBytes(data, r.Release)
+	for _, path := range r.FailedDisks {
+		data = codec.AppendBytes(data, path)
+	}
 	r.data, s.statuses.hasPublished = slices.Concat(data, ed25519.Sign(s.options.Key, data)), true
 	return s.writeStatus(r)
 }

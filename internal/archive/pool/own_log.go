@@ -307,7 +307,7 @@ func (p *planner) correctState(key treeKey, root tree.Root, own placement.State,
 		return nil
 	}
 	versions, err := listVersions(p.ledger.index, key, root, 1)
-	if len(versions) > 0 && len(p.taking.downloads) < maxDownloadCount {
+	if len(versions) > 0 && len(p.taking.downloads) < maxDownloadCount && !p.options.Content.GetTrees(key.project).IsAwaited(root) {
 		p.reserveTree(&candidate{key: key, version: versions[0]}, own)
 	} else {
 		p.setState(key, root.Size, own, placement.Declined)

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -148,8 +149,8 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 	for {
 		// A completeness check stops at a valid mark, so it would not queue a repaired node below one.
 		// After the reindex, and until the epoch changes, no valid mark covers an absent node.
-		epoch := c.store.RemovalEpoch()
-		if err := checkClaims(ctx); err != nil {
+		epoch, checkDisks := c.store.RemovalEpoch(), c.store.WatchDisks()
+		if err := cmp.Or(checkDisks(), checkClaims(ctx)); err != nil {
 			return err
 		}
 		if err := c.tracker.ReindexProjects(ctx); err != nil {
@@ -157,7 +158,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 		}
 		lossCount, abortEpoch := c.policy.lossCount.Load(), c.policy.getAbortEpoch()
 		err := c.runCollection(ctx, c.store.InAllScopes(), func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {
-			if err := checkClaims(ctx); err != nil {
+			if err := cmp.Or(checkDisks(), checkClaims(ctx)); err != nil {
 				return err
 			}
 			if c.store.RemovalEpoch() != epoch {

@@ -135,6 +135,10 @@ func (s *Service) ListErasures(project claim.ProjectID) (map[blob.Ref][]byte, er
 // needs from the index. needsSweep is set if one of their nodes was absent, so that only FreeOrphans can find the chunks below it.
 // That and FinishErasures must follow. Repeating an interrupted call completes it. The caller serializes these methods and CancelErasure.
 func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSweep bool, err error) {
+	checkDisks := s.store.WatchDisks()
+	if err := checkDisks(); err != nil {
+		return false, err
+	}
 	visited, err := s.versionSets.newSet()
 	if err := errors.Join(err, s.beginErasure(erasure)); err != nil {
 		return false, err
@@ -166,7 +170,7 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSwee
 	if err != nil {
 		return false, err
 	}
-	if err := s.collector.freeErased(ctx, s.store.ForProject(erasure.Project), candidates, erasure.Check); err != nil {
+	if err := cmp.Or(s.collector.freeErased(ctx, s.store.ForProject(erasure.Project), candidates, erasure.Check), checkDisks()); err != nil {
 		return false, err
 	}
 	return needsSweep, indexrow.DeletePrefix(s.index, candidates.prefix)
@@ -174,6 +178,7 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSwee
 
 // ForgetAbsentVersions is EraseVersions for those versions of which nothing is stored, so it removes no blob. It counts the others.
 func (s *Service) ForgetAbsentVersions(ctx context.Context, erasure Erasure) (storedCount int, err error) {
+	checkDisks := s.store.WatchDisks()
 	if err := s.beginErasure(erasure); err != nil {
 		return 0, err
 	}
@@ -184,7 +189,7 @@ func (s *Service) ForgetAbsentVersions(ctx context.Context, erasure Erasure) (st
 			switch {
 			case err != nil:
 				return err
-			case slices.ContainsFunc(located, store.LocatedBlob.IsPresent):
+			case checkDisks() != nil, slices.ContainsFunc(located, store.LocatedBlob.IsPresent):
 				storedCount++
 			default:
 				absent = append(absent, version)

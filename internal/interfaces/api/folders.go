@@ -48,6 +48,9 @@ func (s *Server) listFolders(*call) (apitype.FolderList, error) {
 
 func (s *Server) addFolder(call *call, request apitype.AddFolderRequest) (apitype.Folder, error) {
 	projectName, path, err := splitRemotePath(request.Remote)
+	if err == nil {
+		err = s.checkOutsideDisks(request.Local)
+	}
 	if err != nil {
 		return apitype.Folder{}, err
 	}

@@ -95,7 +95,10 @@ func (s *Server) getHealth(call *call) (apitype.Health, error) {
 			return apitype.Health{}, err
 		}
 	}
-	return s.peer.Pool().GetHealth(call.ctx, projects, without), call.ctx.Err()
+	failedDisks, err := s.listFailedDisks(call.ctx)
+	health := s.peer.Pool().GetHealth(call.ctx, projects, without)
+	health.FailedDisks = failedDisks
+	return health, errors.Join(err, call.ctx.Err())
 }
 
 // checkRemoval describes the dry run of a removal, with the projects that it puts at risk.

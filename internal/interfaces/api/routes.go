@@ -68,6 +68,9 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/revoke", exchangeJSON(s.revokeDevice)},
 		{http.MethodPost, "/v1/recover", exchangeJSON(s.recoverMesh)},
 
+		{http.MethodGet, "/v1/disks", respondJSON(s.listDisks)},
+		{http.MethodPost, "/v1/disks", exchangeJSON(s.addDisk)},
+		{http.MethodPost, "/v1/disks/remove", exchangeJSON(s.removeDisk)},
 		{http.MethodGet, "/v1/pool", respondJSON(s.getPoolStatus)},
 		{http.MethodPost, "/v1/pool/join", exchangeJSON(s.joinPool)},
 		{http.MethodPost, "/v1/pool/leave", exchangeJSON(s.leavePool)},

@@ -33,6 +33,8 @@ func (s *Server) getStatus(call *call) (apitype.Status, error) {
 	status.Revoked = s.peer.IsRevoked()
 	status.Warnings = append(s.listMembershipWarnings(), slices.Concat(s.listNetworkWarnings(), s.listCatchUpWarnings(), s.listAccessWarnings(), s.drive.ListWarnings(), s.listOutdatedWarnings())...)
 	status.Warnings = append(s.peer.ListMassEditWarnings(), status.Warnings...)
+	status.Disks = s.describeDisks(call.ctx)
+	status.Warnings = append(status.Warnings, listDiskWarnings(status.Disks)...)
 	if warning := s.peer.ReadOnlyWarning(); warning != "" {
 		status.ReadOnly, status.DiskFull, status.Warnings = true, false, append(status.Warnings, warning)
 	}

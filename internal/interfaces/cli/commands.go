@@ -73,6 +73,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newStatusCommand(app),
 		newHealthCommand(app),
 		newPoolCommand(app),
+		newDiskCommand(app),
 		newWaitCommand(app),
 		newVerifyCommand(app),
 		newCompareCommand(app),

@@ -31,7 +31,10 @@ The exit code is 4 if anything is short, or if no device could count a project.`
 			request.Projects = names
 			health, err := api.GetHealth(ctx, request)
 			if err == nil {
-				err = printResult(app, health, func(rows table) { addHealthRows(rows, health.Projects) })
+				err = printResult(app, health, func(rows table) {
+					addHealthRows(rows, health.Projects)
+					addFailedDiskRows(rows, health.FailedDisks)
+				})
 			}
 			if err == nil && health.State != apitype.HealthHealthy {
 				return errcode.Incomplete.Errorf("%s", describeHealth(health.HealthSummary))

@@ -31,13 +31,13 @@ func (d *Drive) waitForSpace(ctx context.Context, byteCount int64) error {
 		d.mutex.Lock()
 		requiredBytes := d.reservedBytes + byteCount
 		d.mutex.Unlock()
-		if d.peer.Store().HasSpace(requiredBytes) {
+		if d.peer.Store().HasSpace(requiredBytes) && d.peer.Store().FitsPeerDirectory(byteCount) {
 			return nil
 		}
 		d.mutex.Lock()
 		isPublishing := d.isAdvancingLocked()
 		d.mutex.Unlock()
-		if d.peer.Retention().MakeRoom(ctx, requiredBytes); d.peer.Store().FitsLocalWrite(requiredBytes) {
+		if d.peer.Retention().MakeRoom(ctx, requiredBytes); d.peer.Store().FitsLocalWrite(requiredBytes) && d.peer.Store().FitsPeerDirectory(byteCount) {
 			return nil
 		}
 		if !isPublishing {

@@ -2,8 +2,8 @@ package completeness
 
 import "errors"
 
-// handleRestore makes the next reindex resolve the missing trees of all projects, because the store has
-// indexed blobs again without a write.
+// handleRestore makes the next reindex resolve the missing trees of all projects, because blobs have
+// appeared or disappeared without a write.
 func (t *Tracker) handleRestore() {
 	ids, err := t.ListProjects()
 	for _, id := range ids {
@@ -11,6 +11,7 @@ func (t *Tracker) handleRestore() {
 		if loadErr == nil {
 			loadErr = t.commitTransaction(t.index.NewBatch(), func(tx *transaction) error { return tx.requestScan(project) })
 		}
+		t.reportMissing(id)
 		err = errors.Join(err, loadErr)
 	}
 	if err != nil {

@@ -437,7 +437,7 @@ func (d *download) recordProgressLocked(byteCount int) {
 func (d *download) newWriteRequest() store.WriteRequest {
 	const maxReserveFileSize = 1 << 20
 	size := d.key.root.Size
-	request := store.WriteRequest{Project: store.ClaimScope(d.key.project), PackClass: store.PackClassBulk}
+	request := store.WriteRequest{Project: store.ClaimScope(d.key.project), PackClass: store.PackClassBulk, Root: d.getFileRoot().Ref}
 	if (isSmall(size) || (size <= maxWholeTreeSize && d.priority == priorityEdit)) && d.getFileRoot() == d.key.root {
 		request.PackClass, request.IsPaced = store.PackClassSmall, d.priority == priorityEdit && !d.hasReader()
 	}

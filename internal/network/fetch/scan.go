@@ -86,7 +86,7 @@ func (q *Downloader) admitMissing(project claim.ProjectID, state *projectState, 
 		// A new request may be for current versions, and its scan reaches the old versions again.
 		isObsoleteLocked := func() bool { return !state.isKept || (admitsOld && scan != nil && scan.isRequested) }
 		err := q.scanMissingPages(project, func(missing completeness.MissingTree) bool {
-			if !isSelected(missing) {
+			if !isSelected(missing) || q.Content.GetTrees(project).IsAwaited(missing.Root) {
 				return q.group.Context().Err() == nil
 			}
 			found := q.newBackgroundJob(project, missing)
@@ -148,7 +148,8 @@ func (q *Downloader) listMissingTrees(project claim.ProjectID, refs ...blob.Ref)
 
 // FetchIfMissing starts fetching the missing trees of a kept project whose root blob is one of refs.
 func (q *Downloader) FetchIfMissing(project claim.ProjectID, refs ...blob.Ref) {
-	q.admitMissingTrees(project, q.listMissingTrees(project, refs...))
+	isAwaited := func(missing completeness.MissingTree) bool { return q.Content.GetTrees(project).IsAwaited(missing.Root) }
+	q.admitMissingTrees(project, slices.DeleteFunc(q.listMissingTrees(project, refs...), isAwaited))
 }
 
 // FetchMissingTrees starts fetching trees that were just recorded as missing, if project is kept. With ScanProject,

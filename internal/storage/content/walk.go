@@ -115,3 +115,30 @@ func (m *Manager) sumStoredBytes(ctx context.Context, subtrees []tree.Root, byte
 }
 
 func skipSubtree(tree.Root, error) error { return nil }
+
+// IsAwaited reports whether root lacks blobs, and each of them that it can name lies on a disk that may return soon.
+// See store.LocatedBlob.IsAwaited.
+func (m *Manager) IsAwaited(root tree.Root) bool {
+	if !m.store.AwaitsDisk() {
+		return false
+	}
+	hasAwaited, isVisited := false, map[tree.Root]bool{}
+	for pending := [][]tree.Root{{root}}; len(pending) > 0; {
+		subtrees := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		located, err := m.store.LocateBlobs(tree.ListRefs(subtrees))
+		for index, result := range located {
+			if hasAwaited = hasAwaited || result.IsAwaited(); !result.IsPresent() && !result.IsAwaited() {
+				return false
+			}
+			if node := subtrees[index]; node.Depth > 0 && result.IsPresent() && !isVisited[node] {
+				children, _ := m.ReadChildren(node) // The download finds the same defect.
+				pending, isVisited[node] = append(pending, children), true
+			}
+		}
+		if err != nil {
+			return false
+		}
+	}
+	return hasAwaited
+}

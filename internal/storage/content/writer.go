@@ -29,7 +29,8 @@ type Writer struct {
 	// WaitForSpace, if set before the first write, precedes each full request. It may block until byteCount bytes fit on the disk.
 	WaitForSpace func(ctx context.Context, byteCount int64)
 
-	manager *Manager
+	manager   *Manager
+	placement store.Placement
 	// beforeClose gets the finished roots while they are still pinned, and afterClose once they are not.
 	beforeClose, afterClose func([]tree.Root)
 
@@ -108,7 +109,7 @@ func (w *Writer) Flush(ctx context.Context) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.err
+	return cmp.Or(w.err, w.placement.Err())
 }
 
 // TakeSmallFile returns the record of the writer's only file, if that is one small chunk that has not gone to the
@@ -163,7 +164,7 @@ func (w *Writer) addBlob(ctx context.Context, file *fileWriter, root tree.Root, 
 	w.mutex.Lock()
 	request := w.openRequests[file.packClass]
 	if request == nil {
-		request = &writeRequest{WriteRequest: store.WriteRequest{PackClass: file.packClass, IsLocal: true}, done: make(chan struct{})}
+		request = &writeRequest{WriteRequest: store.WriteRequest{PackClass: file.packClass, IsLocal: true, Placement: &w.placement}, done: make(chan struct{})}
 		w.openRequests[file.packClass], w.requests[request] = request, struct{}{}
 	}
 	// A node's children are exactly the trailing pins of lower depth.

@@ -22,3 +22,16 @@ func listDiskNames(path string) ([]string, error) {
 	}
 	return []string{source}, nil
 }
+
+// describeFileSystem gives the volumes of an APFS container one name.
+func describeFileSystem(path string) (name string, isRotational bool, err error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return "", false, err
+	}
+	name = unix.ByteSliceToString(status.Mntfromname[:])
+	if container := wholeDevicePattern.FindString(name); container != "" && unix.ByteSliceToString(status.Fstypename[:]) == "apfs" {
+		return container, false, nil
+	}
+	return name, false, nil
+}

@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,24 +18,49 @@ func readMachineName() (string, error) {
 	return string(bootID), err
 }
 
-func listDiskNames(path string) ([]string, error) {
+// findDevice returns the device number of path. If that is anonymous, it also returns the mount.
+func findDevice(path string) (number string, anonymous *mount, err error) {
 	var status unix.Stat_t
 	if err := unix.Stat(path, &status); err != nil {
-		return nil, err
+		return "", nil, err
 	}
-	number := fmt.Sprintf("%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev))
-	if unix.Major(status.Dev) != 0 {
-		return listWholeDevices(filepath.Join("/sys/dev/block", number), number), nil
+	if number = fmt.Sprintf("%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)); unix.Major(status.Dev) != 0 {
+		return number, nil, nil
 	}
-	path, err := filepath.Abs(path)
-	if err == nil {
+	if path, err = filepath.Abs(path); err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	mounts, err := os.ReadFile("/proc/self/mountinfo")
-	return findMount(string(mounts), path).listDiskNames(number), err
+	return number, new(findMount(string(mounts), path)), err
+}
+
+func listDiskNames(path string) ([]string, error) {
+	switch number, anonymous, err := findDevice(path); {
+	case err != nil:
+		return nil, err
+	case anonymous != nil:
+		return anonymous.listDiskNames(number), nil
+	default:
+		return listWholeDevices(filepath.Join("/sys/dev/block", number), number), nil
+	}
+}
+
+// describeFileSystem gives the subvolumes of a btrfs one name, and so the datasets of a ZFS pool.
+func describeFileSystem(path string) (name string, isRotational bool, err error) {
+	name, anonymous, err := findDevice(path)
+	if anonymous != nil && strings.HasPrefix(anonymous.source, "/dev/") {
+		name = anonymous.source
+	} else if anonymous != nil {
+		name = anonymous.listDiskNames(name)[0]
+	}
+	disks, listErr := listDiskNames(path)
+	return name, slices.ContainsFunc(disks, func(number string) bool {
+		flag, _ := os.ReadFile(filepath.Join("/sys/dev/block", number, "queue/rotational")) // Not every disk is a block device.
+		return strings.TrimSpace(string(flag)) == "1"
+	}), errors.Join(err, listErr)
 }
 
 // listWholeDevices returns the numbers of the devices below the partition, mapping or array whose directory in sysfs is

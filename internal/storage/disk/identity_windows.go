@@ -37,13 +37,23 @@ func readMachineName() (string, error) {
 	return installation + " " + hostName, errors.Join(err, hostErr)
 }
 
-func listDiskNames(path string) ([]string, error) {
+func findMountPoint(path string) ([]uint16, error) {
 	encodedPath, err := windows.UTF16PtrFromString(path)
 	if err != nil {
 		return nil, err
 	}
 	mountPoint := make([]uint16, windows.MAX_LONG_PATH)
-	if err := windows.GetVolumePathName(encodedPath, &mountPoint[0], uint32(len(mountPoint))); err != nil {
+	return mountPoint, windows.GetVolumePathName(encodedPath, &mountPoint[0], uint32(len(mountPoint)))
+}
+
+func describeFileSystem(path string) (name string, isRotational bool, err error) {
+	mountPoint, err := findMountPoint(path)
+	return strings.ToUpper(windows.UTF16ToString(mountPoint)), false, err
+}
+
+func listDiskNames(path string) ([]string, error) {
+	mountPoint, err := findMountPoint(path)
+	if err != nil {
 		return nil, err
 	}
 	if names := listExtentDisks(mountPoint); len(names) > 0 {

@@ -135,6 +135,8 @@ func (s *Store) checkManifest(packs []packName, isListed map[packName]bool) (isR
 		s.directory.lastSequence.Store(max(s.directory.lastSequence.Load(), pack.id.sequence))
 		size, durableLength := s.recovery.sizes[pack], max(entry.intactLength, entry.closedLength)
 		switch {
+		case !isListed[pack] && pack.packClass == PackClassBulk && s.disks.findOffline() != nil:
+			continue // The index may have forgotten a pack of that disk.
 		case !isListed[pack]:
 			s.manifest.removeEntry(pack)
 		case s.isShorterThan(pack, durableLength):

@@ -121,6 +121,7 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
 	defer s.space.ballast.restore()
+	defer s.measureFreeSpace()
 	report.SkippedCount = len(s.unreadablePacks)
 	if report.restoredCount, err = s.reviewQuarantine(ctx, nil); err != nil && !platform.IsDiskFull(err) {
 		return report, err
@@ -137,11 +138,12 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 	}
 	for i, row := range rows {
 		_, isPunched := s.punchedPacks[row.name]
-		if isPunched && row.getLiveBytes() > 0 && row.getLiveBytes() > s.directory.getFreeBytes()-s.space.editFloor-metadataBytes {
+		holder := s.getDisk(row.name)
+		if isPunched && row.getLiveBytes() > 0 && row.getLiveBytes() > holder.directory.getFreeBytes()-holder.space.editFloor-metadataBytes {
 			report.SkippedCount++
 			continue // Its holes have freed the space, and a later call copies it.
 		}
-		freedBytes, err := s.compactPack(ctx, row.name)
+		freedBytes, err := s.compactPack(ctx, row.name, holder)
 		if platform.IsDiskFull(err) { // The free space has not shown this limit.
 			s.space.ballast.release(metadataBytes)
 			s.space.ballast.releaseForFiles()
@@ -149,7 +151,7 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 			if report.FreedBytes += punchedBytes; s.replacement != nil {
 				err = s.removeReplacedPack()
 			} else {
-				freedBytes, err = s.compactPack(ctx, row.name)
+				freedBytes, err = s.compactPack(ctx, row.name, holder)
 			}
 		}
 		if errors.Is(err, errPackNeeded) {
@@ -158,7 +160,7 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 				continue
 			}
 		}
-		if isUnreadable(err) {
+		if isUnreadable(err) || (err != nil && holder != s.home && s.replacement == nil && ctx.Err() == nil) {
 			s.logger.Warn("compaction skipped a pack", "pack", row.name, "error", err)
 			report.SkippedCount++
 			continue
@@ -172,9 +174,16 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 	return report, nil
 }
 
+// measureFreeSpace brings FreeBytes up to date with the added disks.
+func (s *Store) measureFreeSpace() {
+	for _, online := range s.listOnlineDisks()[1:] {
+		online.directory.getFreeBytes()
+	}
+}
+
 func (s *Store) listPacksToCompact(maxCopyRatio int64) []packRow {
 	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
-		return s.unreadablePacks[row.name] || (row.getUnusedBytes() <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
+		return s.unreadablePacks[row.name] || s.getDisk(row.name).isOffline() || (row.getUnusedBytes() <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
 	})
 	slices.SortStableFunc(rows, func(left, right packRow) int {
 		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
@@ -199,6 +208,7 @@ func (s *Store) eraseInPlace(ctx context.Context, pack packName) (freedBytes int
 type packCopy struct {
 	source        packName
 	sourceSize    int64
+	target        *packDisk
 	writer        *packWriter // nil if there is nothing to copy
 	keys          []blobKey
 	offsets       []int64 // parallel to keys, in the new pack
@@ -206,16 +216,17 @@ type packCopy struct {
 	tableOffset   int64
 }
 
-func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int64, err error) {
-	if err := s.Write(ctx, WriteRequest{PackClass: pack.packClass, packToClose: pack.id}); err != nil {
+// compactPack puts the copy of pack on target.
+func (s *Store) compactPack(ctx context.Context, pack packName, target *packDisk) (freedBytes int64, err error) {
+	if err := s.Write(ctx, WriteRequest{PackClass: pack.packClass, packToClose: pack}); err != nil {
 		return 0, err
 	}
 	row, _ := s.locations.getPack(pack.id)
-	if freeBytes := s.directory.getFreeBytes(); row.getLiveBytes() > freeBytes {
+	if freeBytes := target.directory.getFreeBytes(); row.getLiveBytes() > freeBytes {
 		return 0, errcode.DiskFull.Errorf("disk is full: the copy needs %d bytes and %d are free", row.getLiveBytes(), freeBytes)
 	}
 	s.closeHandles(pack)
-	if freedBytes, err = s.directory.getPackSize(pack); err != nil && !isDamage(err) {
+	if freedBytes, err = s.getDirectory(pack).getPackSize(pack); err != nil && !isDamage(err) {
 		return 0, classifyPackError(err)
 	} else if err != nil && row.decisionBytes > 0 {
 		return 0, errPackNeeded
@@ -223,7 +234,7 @@ func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int6
 	if err := s.checkAllRecordsIndexed(ctx, row); err != nil {
 		return 0, err
 	}
-	replacement := &packCopy{source: pack, sourceSize: freedBytes}
+	replacement := &packCopy{source: pack, sourceSize: freedBytes, target: target}
 	if err = s.copyLiveRecords(ctx, replacement, row); err == nil {
 		err = s.sealCopy(replacement)
 	}
@@ -235,7 +246,8 @@ func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int6
 		freedBytes -= writer.length
 		if err != nil {
 			s.locations.unregisterPack(writer.pack.id)
-			err = errors.Join(err, s.directory.removePack(writer.pack))
+			s.disks.assignPack(writer.pack, nil)
+			err = errors.Join(err, target.directory.removePack(writer.pack))
 		}
 	}
 	if err != nil {
@@ -256,7 +268,10 @@ func (s *Store) checkAllRecordsIndexed(ctx context.Context, row packRow) error {
 		return errPackNeeded
 	}
 	unindexed := row.skippedRanges
-	size, _ := s.directory.getPackSize(row.name)
+	size, err := s.getDirectory(row.name).getPackSize(row.name)
+	if isOffline(err) {
+		return err
+	}
 	if listed := s.manifest.getEntry(row.name); (!listed.isClosed || listed.isClosedByReplay) && size > row.cursor {
 		// Another program may have replaced the pack by a longer copy.
 		unindexed = append(slices.Clone(unindexed), byteRange{max(row.cursor, packHeaderSize), size})
@@ -323,11 +338,10 @@ func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 		// The name is the same until a restart, so a later attempt overwrites what a failed one left.
 		target := source
 		target.id.generation++
-		target.salt += s.saltOffset
-		if replacement.writer, err = createPack(s.directory, target); err != nil {
+		target.salt += replacement.target.saltOffset
+		if replacement.writer, err = s.createPackOn(replacement.target, target); err != nil {
 			return err
 		}
-		s.locations.registerPack(target)
 	}
 	if err := replacement.writer.appendDurably(entries); err != nil {
 		return err
@@ -408,7 +422,8 @@ func (s *Store) removeReplacedPack() error {
 	if err := s.saveMetadata(); err != nil {
 		return err
 	}
-	if err := s.removePack(source); err != nil {
+	// A pack that stays on an offline disk makes the store reopen when that returns.
+	if err := s.removePack(source); err != nil && !isOffline(err) {
 		return err
 	}
 	s.replacement = nil
@@ -419,7 +434,7 @@ func (s *Store) removeReplacedPack() error {
 // is free, it removes a bulk pack early, which is safe: a crash before the flush costs an index rebuild,
 // which finds the copy.
 func (s *Store) flushReplacement(source packName) error {
-	if source.packClass != PackClassBulk {
+	if source.packClass != PackClassBulk || s.getDisk(source) != s.home {
 		if err := s.index.flush(); !platform.IsDiskFull(err) {
 			return err
 		}

@@ -18,7 +18,7 @@ func (r Record) Payload() compression.Payload {
 }
 
 // Codec returns the store's encoders and decoders, for others that handle its payloads.
-func (s *Store) Codec() *compression.Codec { return &s.directory.codec }
+func (s *Store) Codec() *compression.Codec { return s.directory.codec }
 
 // compressEntries compresses the plain content among entries, where that saves space. It follows
 // deduplication, so a stored blob costs no attempt. The caller calls release once it no longer uses their data.

@@ -3,8 +3,11 @@ package store
 import (
 	"cmp"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/permanode-mesh/pmesh/internal/storage/store/timedfs"
 )
 
 const (
@@ -70,6 +73,8 @@ func (a *directAppender) writeBuffer() error {
 	a.buffer, a.spare = a.spare[:0], data
 	a.buffer = append(a.buffer, data[alignedSize:]...)
 	a.writer.length += int64(alignedSize)
-	a.running.Go(func() error { return writeDirectly(a.writer.file, data[:alignedSize], offset) })
+	a.running.Go(func() error {
+		return timedfs.UseDescriptor(a.writer.file, data[:alignedSize], offset, func(file vfs.File, data []byte) error { return writeDirectly(file, data, offset) })
+	})
 	return nil
 }

@@ -16,16 +16,19 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/uncached"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/timedfs"
 )
 
-// packDirectory is the directory store/.
+// packDirectory is the directory store/, or that of an added disk.
 type packDirectory struct {
-	codec compression.Codec // for the payloads of its packs
+	codec *compression.Codec // for the payloads of its packs
 	fs    vfs.FS
 	path  string
 	// isReadOnly makes sync and the saving of the manifest do nothing.
 	isReadOnly   bool
 	lastSequence atomic.Uint32
+	// lastFreeBytes is the last result of getFreeBytes.
+	lastFreeBytes atomic.Int64
 	// fileNames holds the packs that Open could not rename, with the names of their files.
 	fileNames map[packName]packName
 }
@@ -35,7 +38,17 @@ func newPackDirectory(fileSystem vfs.FS, parentPath string) *packDirectory {
 	if fileSystem == nil {
 		fileSystem = systemFS{vfs.Default}
 	}
-	return &packDirectory{fs: fileSystem, path: fileSystem.PathJoin(parentPath, "store"), fileNames: map[packName]packName{}}
+	return &packDirectory{codec: &compression.Codec{}, fs: fileSystem, path: fileSystem.PathJoin(parentPath, "store"), fileNames: map[packName]packName{}}
+}
+
+// isSystem reports whether the file system is the operating system's.
+func (d *packDirectory) isSystem() bool {
+	inner := d.fs
+	if timed, isTimed := inner.(*timedfs.FS); isTimed {
+		inner = timed.Unwrap()
+	}
+	_, isSystem := inner.(systemFS)
+	return isSystem
 }
 
 func (d *packDirectory) joinPath(fileName string) string { return d.fs.PathJoin(d.path, fileName) }
@@ -104,10 +117,11 @@ func (d *packDirectory) getPackSize(pack packName) (int64, error) {
 
 // getPackIdentity returns a value for os.SameFile, or nil unless the file system is the operating system's.
 func (d *packDirectory) getPackIdentity(pack packName) (fs.FileInfo, error) {
-	if _, isSystem := d.fs.(systemFS); !isSystem {
+	if !d.isSystem() {
 		return nil, nil
 	}
-	return os.Stat(d.getPackPath(pack))
+	path := d.getPackPath(pack)
+	return callOnDisk(d.fs, func() (fs.FileInfo, error) { return os.Stat(path) })
 }
 
 func (d *packDirectory) openPack(pack packName) (packFile, error) {
@@ -122,8 +136,11 @@ func (d *packDirectory) openPackUncached(pack packName) (packFile, error) {
 
 // openUncached opens a file for reads past the page cache, which only the system's file system has.
 func (d *packDirectory) openUncached(path string) (packFile, error) {
-	if _, isSystem := d.fs.(systemFS); !isSystem {
+	if !d.isSystem() {
 		return d.fs.Open(path)
+	}
+	if timed, isTimed := d.fs.(*timedfs.FS); isTimed {
+		return timed.OpenReader(func() (timedfs.Reader, error) { return uncached.Open(path) })
 	}
 	return uncached.Open(path)
 }
@@ -143,7 +160,7 @@ func (d *packDirectory) isDriveResponding(pack packName) bool {
 // classifyOpenError keeps fs.ErrNotExist only if the rest of the store is present. The packs of an unplugged
 // drive or a moved directory may return, so their blobs must not be dropped as damaged.
 func (d *packDirectory) classifyOpenError(pack packName, err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, isTimed := d.fs.(*timedfs.FS); errors.Is(err, fs.ErrNotExist) && !isTimed { // That has probed the disk.
 		if _, manifestErr := d.fs.Stat(d.joinPath(manifestFileName)); manifestErr != nil {
 			return fmt.Errorf("open pack %s: the directory %s was moved or its drive is missing", pack, d.path)
 		}

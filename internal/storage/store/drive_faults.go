@@ -45,6 +45,9 @@ func (s *Store) AreWritesFailing() bool {
 // probeDrive is isDriveResponding. A brief outage drops no blob, so the index goes on listing them all. If the drive fails
 // every probe for driveOutageTimeout, the store therefore fails.
 func (s *Store) probeDrive(pack packName) (isResponding bool) {
+	if holder := s.getDisk(pack); holder != s.home {
+		return !holder.isOffline() // The failed call has probed it.
+	}
 	if isResponding = s.directory.isDriveResponding(pack); isResponding || s.driveFaults.isProbeScheduled.Swap(true) {
 		return isResponding
 	}

@@ -33,7 +33,11 @@ func (s *Store) UpdateIndex(update func(*pebble.Batch) (finish func(error), err 
 // CompactAll is Compact for every pack with an unused byte, however little that frees. Once it has returned nil, no
 // pack holds a blob that was dropped before the call.
 func (s *Store) CompactAll(ctx context.Context) (CompactReport, error) {
+	checkDisks := s.WatchDisks()
 	report, err := s.compactPacks(ctx, math.MaxInt64)
+	if err == nil {
+		err = checkDisks()
+	}
 	if err == nil && report.SkippedCount > 0 {
 		err = fmt.Errorf("%d packs were not rewritten, because they are unreadable or their copies do not fit the disk", report.SkippedCount)
 	} else if err == nil && report.restoredCount > 0 {

@@ -120,7 +120,8 @@ func (s *Store) changeGeneration(pack packName, generation uint32, existing []pa
 	s.recovery.newNames[pack] = renamed
 	s.logger.Warn("keeping several packs of one sequence", "pack", pack, "new_name", renamed)
 	s.closeHandles(pack)
-	s.directory.renamePack(pack, renamed)
+	s.disks.assignPack(renamed, s.disks.findAdded(pack))
+	s.getDirectory(pack).renamePack(pack, renamed)
 	return renamed
 }
 

@@ -41,13 +41,13 @@ type groupBlob struct {
 	ref        blob.Ref
 	stored     location
 	isLocal    bool // a local request includes it
-	isDamaged  bool // the stored copy failed verification
+	isDamaged  bool // the stored copy failed verification, or its disk is offline
 	hasEntry   bool
 	entryIndex int
 }
 
-// group is the set of requests that share one fsync. The groups of a pack class are serial, so a lookup sees
-// all earlier writes of that pack class.
+// group is the set of requests that share one fsync. The groups of a lane are serial, so a lookup sees
+// all earlier writes of that lane.
 type group struct {
 	writes      []*pendingWrite
 	keys        []blobKey
@@ -87,23 +87,34 @@ func newGroup(writes []*pendingWrite) *group {
 	return g
 }
 
-// activeGroups detects a blob that both pack classes are writing at once. Neither pack class waits for the other:
+// activeGroups detects a blob that two lanes are writing at once. Neither waits for the other:
 // both append it, the index keeps one location, and compaction frees the other copy.
 type activeGroups struct {
 	mutex  sync.Mutex
-	groups [packClassCount]*group
+	groups map[*lane]*group
 }
 
-// register sets the group that pack class is committing, or nil.
-func (a *activeGroups) register(packClass PackClass, active *group) {
+// register sets the group that a lane is committing, or nil.
+func (a *activeGroups) register(target *lane, active *group) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.groups[packClass] = active
-	small, bulk := a.groups[PackClassSmall], a.groups[PackClassBulk]
-	if small != nil && bulk != nil && slices.ContainsFunc(small.keys, bulk.containsKey) {
-		small.needsSecondLookup.Store(true)
-		bulk.needsSecondLookup.Store(true)
+	if delete(a.groups, target); active == nil {
+		return
 	}
+	for _, other := range a.groups {
+		smaller, larger := active, other
+		if len(smaller.keys) > len(larger.keys) {
+			smaller, larger = larger, smaller
+		}
+		if slices.ContainsFunc(smaller.keys, larger.containsKey) {
+			active.needsSecondLookup.Store(true)
+			other.needsSecondLookup.Store(true)
+		}
+	}
+	if a.groups == nil {
+		a.groups = map[*lane]*group{}
+	}
+	a.groups[target] = active
 }
 
 func (g *group) containsKey(key blobKey) bool {
@@ -112,7 +123,7 @@ func (g *group) containsKey(key blobKey) bool {
 }
 
 // selectEntries sets g.entries to the records that are not stored intact, and refuses the requests that do not fit.
-func (s *Store) selectEntries(g *group) error {
+func (s *Store) selectEntries(g *group, target *packDisk) error {
 	s.deduplicationMutex.RLock()
 	g.removalEpoch = s.RemovalEpoch()
 	found, err := s.locations.findLocations(g.keys)
@@ -121,22 +132,22 @@ func (s *Store) selectEntries(g *group) error {
 		return err
 	}
 	for i := range g.blobs {
-		g.blobs[i].stored = found[i]
+		g.blobs[i].stored, g.blobs[i].isDamaged = found[i], s.findOfflineDisk(found[i]) != nil
 	}
 	if err := s.verifyDuplicates(g); err != nil {
 		return err
 	}
-	freeBytes := s.space.getFreeBytes()
+	freeBytes := target.space.getFreeBytes()
 	for _, write := range g.writes {
 		byteCount, floor := int64(0), int64(math.MinInt64)
 		for _, record := range write.Records {
 			if g.isNew(record) {
 				byteCount += getEncodedSize(record)
-				floor = max(floor, s.space.getFloor(&write.WriteRequest, record.Kind))
+				floor = max(floor, target.space.getFloor(&write.WriteRequest, record.Kind))
 			}
 		}
-		if write.MayUseReserve && floor == s.space.reserve && s.reserveShares.take(write.Project, byteCount, freeBytes, floor) {
-			floor = s.space.editFloor
+		if write.MayUseReserve && floor == target.space.reserve && target.reserveShares.take(write.Project, byteCount, freeBytes, floor) {
+			floor = target.space.editFloor
 		}
 		if freeBytes-byteCount < floor {
 			write.err = errcode.DiskFull.Errorf("disk is full: the write needs %d bytes, %d are free and %d must stay free", byteCount, freeBytes, floor)
@@ -175,12 +186,12 @@ func (s *Store) verifyDuplicates(g *group) error {
 	isDeleted := map[packID]bool{}
 	for i := range g.blobs {
 		state := &g.blobs[i]
-		if !state.isLocal || !state.stored.isPresent() {
+		if !state.isLocal || !state.stored.isPresent() || state.isDamaged {
 			continue
 		}
 		if _, isKnown := isDeleted[state.stored.pack]; !isKnown {
 			row, _ := s.locations.getPack(state.stored.pack)
-			_, err := s.directory.getPackIdentity(row.name)
+			_, err := s.getDirectory(row.name).getPackIdentity(row.name)
 			isDeleted[state.stored.pack] = errors.Is(err, fs.ErrNotExist)
 		}
 		if state.isDamaged = isDeleted[state.stored.pack]; !state.isDamaged {

@@ -15,12 +15,15 @@ type packFile interface {
 }
 
 type packHandle struct {
+	// ready is closed once file or err is set. Both stay nil in the placeholder of runWhileClosed.
+	ready     chan struct{}
 	file      packFile
+	err       error
 	userCount int
 	lastUse   uint64
 }
 
-// handleCache keeps the most recently read packs open.
+// handleCache keeps the most recently read packs open. No call waits for a disk under its mutex.
 type handleCache struct {
 	openPack func(packName) (packFile, error)
 	mutex    sync.Mutex
@@ -51,22 +54,45 @@ func (r packReader) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (c *handleCache) acquire(pack packName) (*packHandle, error) {
+	for {
+		handle, isNew := c.reserve(pack)
+		if isNew {
+			file, err := c.openPack(pack)
+			c.finishOpening(pack, handle, file, err)
+		}
+		if <-handle.ready; handle.file != nil {
+			return handle, nil
+		}
+		if c.release(handle); handle.err != nil {
+			return nil, handle.err
+		}
+	}
+}
+
+// reserve counts a user of the handle of pack. If that is new, the caller calls finishOpening.
+func (c *handleCache) reserve(pack packName) (handle *packHandle, isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	handle := c.handles[pack]
-	if handle == nil {
+	if handle = c.handles[pack]; handle == nil {
 		c.evictIdleHandles()
-		file, err := c.openPack(pack)
-		if err != nil {
-			return nil, err
-		}
-		handle = &packHandle{file: file}
+		handle, isNew = &packHandle{ready: make(chan struct{})}, true
 		c.handles[pack] = handle
 	}
 	c.useCount++
 	handle.lastUse = c.useCount
 	handle.userCount++
-	return handle, nil
+	return handle, isNew
+}
+
+func (c *handleCache) finishOpening(pack packName, handle *packHandle, file packFile, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if handle.err = err; err == nil && file != nil {
+		handle.file = file
+	} else {
+		delete(c.handles, pack)
+	}
+	close(handle.ready)
 }
 
 func (c *handleCache) release(handle *packHandle) {
@@ -112,25 +138,31 @@ func (c *handleCache) closePack(pack packName) {
 
 // runWhileClosed calls operation while pack has no handle and no reader can open one.
 func (c *handleCache) runWhileClosed(pack packName, operation func() error) error {
+	placeholder := &packHandle{ready: make(chan struct{}), userCount: 1}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.closeLocked(pack)
+	c.handles[pack] = placeholder
+	c.mutex.Unlock()
+	defer c.release(placeholder)
+	defer c.finishOpening(pack, placeholder, nil, nil)
 	return operation()
 }
 
 // removePack closes the handles of a pack and deletes it. Windows cannot delete an open file, and
 // elsewhere a handle would keep the space allocated.
 func (s *Store) removePack(pack packName) error {
-	s.tables.mutex.Lock()
-	defer s.tables.mutex.Unlock()
-	delete(s.tables.isErased, pack)
+	holder := s.getDisk(pack)
+	holder.tables.mutex.Lock()
+	defer holder.tables.mutex.Unlock()
+	delete(holder.tables.isErased, pack)
 	err := s.mediumHandles.runWhileClosed(pack, func() error {
-		return s.handles.runWhileClosed(pack, func() error { return s.directory.unlinkPack(pack) })
+		return s.handles.runWhileClosed(pack, func() error { return holder.directory.unlinkPack(pack) })
 	})
 	if err != nil {
 		return err
 	}
-	return s.directory.sync()
+	s.disks.assignPack(pack, nil)
+	return holder.directory.sync()
 }
 
 func (c *handleCache) closeAll() {

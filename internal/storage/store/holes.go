@@ -12,6 +12,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/timedfs"
 )
 
 // holeMarkerSuffix follows the name of a pack in the name of an empty file. That file says that the flushed index
@@ -35,15 +36,22 @@ type punchedPack struct {
 // It releases the ballast, and punches holes in place of the content that the index does not refer to. One record
 // header precedes each hole, so a scan takes each hole for one damaged blob that nothing needs.
 func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedBytes int64, err error) {
-	neededBytes := s.space.editFloor + metadataBytes
-	if len(rows) > 0 {
-		neededBytes += rows[len(rows)-1].getLiveBytes()
+	for _, online := range s.listOnlineDisks() {
+		own := slices.DeleteFunc(slices.Clone(rows), func(row packRow) bool { return s.getDisk(row.name) != online })
+		neededBytes := online.space.editFloor + metadataBytes
+		if len(own) > 0 {
+			neededBytes += own[len(own)-1].getLiveBytes()
+		}
+		if (len(own) == 0 && s.replacement == nil) || online.directory.getFreeBytes() >= neededBytes {
+			continue
+		}
+		online.space.ballast.release(neededBytes)
+		punchedBytes, err := s.punchPacks(ctx, own, neededBytes)
+		if freedBytes += punchedBytes; err != nil {
+			return freedBytes, err
+		}
 	}
-	if (len(rows) == 0 && s.replacement == nil) || s.directory.getFreeBytes() >= neededBytes {
-		return 0, nil
-	}
-	s.space.ballast.release(neededBytes)
-	return s.punchPacks(ctx, rows, neededBytes)
+	return freedBytes, nil
 }
 
 // PunchUnused frees the space of dropped content in place, and returns the freed bytes. Unlike Compact, it takes
@@ -58,25 +66,29 @@ func (s *Store) PunchUnused(ctx context.Context) (freedBytes int64, err error) {
 	}
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
+	defer s.measureFreeSpace()
 	freedBytes, err = s.punchPacks(ctx, s.listPacksToCompact(maxCopiedPerFreedByte), math.MaxInt64)
 	return freedBytes, classifyError(err)
 }
 
-// punchPacks punches holes into rows until neededBytes are free.
+// punchPacks punches holes into rows until neededBytes are free on their disks.
 func (s *Store) punchPacks(ctx context.Context, rows []packRow, neededBytes int64) (freedBytes int64, err error) {
+	isFinished := map[*packDisk]bool{}
 	for _, row := range rows {
+		holder := s.getDisk(row.name)
 		previous, isPunched := s.punchedPacks[row.name]
 		_, isIndexed := s.locations.getPack(row.name.id) // A crash may return the index to a replaced pack.
-		if s.directory.getFreeBytes() >= neededBytes {
-			break
-		} else if !isIndexed || (isPunched && previous.liveBytes == row.getLiveBytes()) {
+		isFinished[holder] = isFinished[holder] || holder.directory.getFreeBytes() >= neededBytes
+		if isFinished[holder] || !isIndexed || (isPunched && previous.liveBytes == row.getLiveBytes()) {
 			continue
 		}
 		holeBytes, err := s.clearUnusedPayloads(ctx, row, punchPayload)
 		switch freedBytes += holeBytes; {
 		case errors.Is(err, errNoHoles):
 			s.logger.Debug("compaction needs free space", "pack", row.name, "error", err)
-			return freedBytes, nil
+			isFinished[holder] = true
+		case err != nil && holder != s.home && ctx.Err() == nil:
+			s.logger.Warn("cannot free the unused records of a pack", "pack", row.name, "error", err)
 		case err != nil && !isDamage(err) && !isPackError(err):
 			return freedBytes, fmt.Errorf("free the unused records of pack %s: %w", row.name, err)
 		}
@@ -193,7 +205,8 @@ func punchPayload(file vfs.File, payload byteRange) (holeBytes int64, err error)
 	if hole.end == hole.start {
 		return 0, nil
 	}
-	if err := punchHole(file, hole.start, hole.end-hole.start); err != nil {
+	punch := func(file vfs.File, _ []byte) error { return punchHole(file, hole.start, hole.end-hole.start) }
+	if err := timedfs.UseDescriptor(file, nil, hole.start, punch); err != nil {
 		return 0, fmt.Errorf("%w: %w", errNoHoles, err)
 	}
 	return hole.end - hole.start, nil
@@ -251,7 +264,9 @@ func (s *Store) dropPunchedBlobs() error {
 		if !isMarker {
 			continue
 		}
-		if pack, isValid := parsePackName(packFileName); isValid {
+		if pack, isValid := parsePackName(packFileName); isValid && s.getDisk(pack).isOffline() {
+			s.getDisk(pack).added.needsReplay = true
+		} else if isValid {
 			s.holeMarkers[pack], joinedRuns[pack.id] = true, s.listJoinedRuns(pack)
 		}
 	}
@@ -277,7 +292,7 @@ func (s *Store) dropPunchedBlobs() error {
 
 func (s *Store) listJoinedRuns(pack packName) (runs []byteRange) {
 	// After an error the blobs of the pack fail their verification.
-	size, _ := s.directory.getPackSize(pack)
+	size, _ := s.getDirectory(pack).getPackSize(pack)
 	_ = s.openReplayWindow(pack, size).scanSpans(packHeaderSize, func(current *span) error {
 		if !current.isGap && current.header.ref.IsZero() {
 			runs = append(runs, byteRange{current.start, current.end})

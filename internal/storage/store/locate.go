@@ -10,6 +10,9 @@ type LocatedBlob struct{ stored location }
 // IsPresent reports whether the blob was stored at the time of the lookup.
 func (b LocatedBlob) IsPresent() bool { return b.stored.isPresent() }
 
+// IsAwaited reports whether an absent blob lies on a disk that has been offline for less than Options.RepairDelay.
+func (b LocatedBlob) IsAwaited() bool { return b.stored.isAwaited }
+
 // Scope returns the scope of a present blob.
 func (b LocatedBlob) Scope() Scope { return b.stored.scope }
 

@@ -42,7 +42,7 @@ func (t *locationTable) commitUpdate(batch *pebble.Batch, apply func(*locationUp
 		return errors.Join(err, update.err)
 	}
 	for _, row := range update.rows {
-		if err := update.writeRow(row); err != nil {
+		if err := errors.Join(update.writeRow(row), update.recordPackDisk(row)); err != nil {
 			return err
 		}
 	}
@@ -130,7 +130,7 @@ func (u *locationUpdate) setLocation(ref blob.Ref, previous, next location) {
 // maxRemovalBatchSize bounds the batches of removePacks.
 const maxRemovalBatchSize = 16384
 
-// removePacks removes all locations in packs, and then their rows. No other update may run meanwhile.
+// removePacks removes all locations in packs, and then their rows. Nothing may add a location to packs meanwhile.
 func (t *locationTable) removePacks(packs map[packID]bool) error {
 	var removals []entry
 	commit := func(isLast bool) error {
@@ -138,8 +138,11 @@ func (t *locationTable) removePacks(packs map[packID]bool) error {
 			return err
 		}
 		return t.commitUpdate(nil, func(update *locationUpdate) error {
+			if err := findPreviousLocations(t, removals); err != nil {
+				return err
+			}
 			for _, removal := range removals {
-				if !update.endQuarantine(removal.Ref, removal.location) {
+				if !update.endQuarantine(removal.Ref, removal.location) && removal.previous.position == removal.location.position {
 					update.setLocation(removal.Ref, removal.location, location{})
 				}
 				update.hasClaimLoss = update.hasClaimLoss || removal.location.kind == KindClaim
@@ -154,7 +157,7 @@ func (t *locationTable) removePacks(packs map[packID]bool) error {
 	}
 	addRemoval := func(ref blob.Ref, stored location) error {
 		if packs[stored.pack] {
-			removals = append(removals, entry{Record: Record{Ref: ref}, location: stored})
+			removals = append(removals, entry{Record: Record{Ref: ref, Scope: stored.scope}, location: stored})
 		}
 		if len(removals) < maxRemovalBatchSize {
 			return nil

@@ -24,6 +24,7 @@ const lookupsPerWorker = 128
 type locationTable struct {
 	index *index
 	lost  *lostClaims
+	disks *diskSet
 	// mutex serializes updates. No callback runs under it, so a Read inside the Indexer can drop a blob.
 	mutex                   sync.Mutex
 	removalEpoch, lossEpoch atomic.Uint64
@@ -40,8 +41,8 @@ type locationTable struct {
 	quarantinedCount int64
 }
 
-func loadLocationTable(x *index, lost *lostClaims) (*locationTable, error) {
-	table := &locationTable{index: x, lost: lost, packs: map[packID]packRow{}}
+func loadLocationTable(x *index, lost *lostClaims, disks *diskSet) (*locationTable, error) {
+	table := &locationTable{index: x, lost: lost, disks: disks, packs: map[packID]packRow{}}
 	err := errors.Join(table.loadCounter(tableRemovalEpoch, &table.removalEpoch), table.loadCounter(tableLossEpoch, &table.lossEpoch),
 		table.loadCounter(tableClaimLossCount, &table.claimLossCount))
 	scopes, scopesErr := table.listScopes()

@@ -16,8 +16,8 @@ const maxEagerlySavedClaims = 1024
 // ClaimScope identifies the project of a claim. The zero value stands for an unknown one.
 type ClaimScope [blob.RefSize]byte
 
-// ErrRebuildRequested is the reason for Failed after AcceptLostClaims.
-var ErrRebuildRequested = errors.New("the index is rebuilt without the claims that were accepted as lost")
+// ErrRebuildRequested is the reason for Failed after AcceptLostClaims, and after the return of a disk with unknown packs.
+var ErrRebuildRequested = errors.New("the index must be brought up to date")
 
 // lostClaims records the claims that the store had and lacks, until they return or are accepted as lost. Its file
 // is beside the packs, so the record outlasts an index rebuild and the compaction of the damage.

@@ -145,6 +145,13 @@ func (m *manifest) removeEntry(pack packName) {
 	m.isDirty = m.isDirty || pack.id.sequence > m.lastSequence
 }
 
+// reserveSequence makes the next save record that the sequence of pack is used.
+func (m *manifest) reserveSequence(pack packName) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isDirty = m.isDirty || pack.id.sequence > m.lastSequence
+}
+
 // save makes the changes durable, if there are any. After a failure the next call writes a new file.
 func (m *manifest) save() error {
 	m.mutex.Lock()

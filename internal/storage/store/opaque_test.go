@@ -33,7 +33,7 @@ func TestRecordOfLaterReleaseIsNotDamageAndSurvivesCompaction(t *testing.T) {
 				f := openTestStore(t, fs)
 				chunks := makeRecords(KindContent, 2, 2, 1000)
 				f.writeEach(t, packClass, chunks[0])
-				testutil.RequireNoError(t, f.writers[packClass].appendDurably([]entry{later}))
+				testutil.RequireNoError(t, f.home.lanes[packClass].writer.appendDurably([]entry{later}))
 				f = openTestStore(t, fs.CloneAfterCrash(faultfs.CrashDrop, 0))
 				f.writeEach(t, packClass, chunks[1])
 				f.requireClaimLoss(t, false)
@@ -59,7 +59,7 @@ func TestBlobThatLaterReleaseEncodedAndIndexedIsKept(t *testing.T) {
 	dropped, record := makeRecord(KindContent, 0, 1000), makeRecord(KindContent, 1, 100)
 	f.writeEach(t, PackClassBulk, dropped)
 	entries := []entry{{Record: Record{Ref: record.Ref, Data: record.Data[:50]}, location: location{encoding: encodingZstd + 1}}}
-	testutil.RequireNoError(t, f.writers[PackClassBulk].appendDurably(entries))
+	testutil.RequireNoError(t, f.home.lanes[PackClassBulk].writer.appendDurably(entries))
 	stored := entries[0].location
 	stored.plainSize = 100
 	testutil.RequireNoError(t, errors.Join(f.locations.commitUpdate(nil, func(update *locationUpdate) error {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/timedfs"
 )
 
 const (
@@ -32,6 +33,7 @@ const (
 // packWriter appends records to one pack. After an error it must be closed.
 type packWriter struct {
 	pack          packName
+	directory     *packDirectory
 	file          vfs.File
 	length        int64 // the end of the last record
 	durableLength int64
@@ -51,7 +53,7 @@ func createPack(directory *packDirectory, pack packName) (*packWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &packWriter{pack: pack, file: file, codec: &directory.codec}
+	writer := &packWriter{pack: pack, directory: directory, file: file, codec: directory.codec}
 	if err = writer.write(encodeEnvelope(packMagic, nil)); err == nil {
 		err = writer.sync()
 	}
@@ -69,8 +71,8 @@ func createPack(directory *packDirectory, pack packName) (*packWriter, error) {
 
 // checkLinked fails if another program has deleted or replaced the pack. Writes and fsyncs of the open file
 // would still succeed, but no later start would find their records.
-func (w *packWriter) checkLinked(directory *packDirectory) error {
-	current, err := directory.getPackIdentity(w.pack)
+func (w *packWriter) checkLinked() error {
+	current, err := w.directory.getPackIdentity(w.pack)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && current != nil && (!os.SameFile(w.identity, current) || current.Size() < w.length)) {
 		return errors.New("another program has deleted, moved, truncated or replaced the pack")
 	}
@@ -90,7 +92,10 @@ func (w *packWriter) write(data []byte) error {
 	start := w.length / writebackSize * writebackSize
 	w.length += int64(len(data))
 	if end := w.length / writebackSize * writebackSize; end > start {
-		startWriteback(w.file, start, end)
+		_ = timedfs.UseDescriptor(w.file, nil, end, func(file vfs.File, _ []byte) error { // The next call reports an offline disk.
+			startWriteback(file, start, end)
+			return nil
+		})
 	}
 	return err
 }

@@ -9,9 +9,9 @@ import (
 
 func (f *fixture) getPaddingSize(t *testing.T, packClass PackClass) int64 {
 	t.Helper()
-	size, err := f.directory.getPackSize(f.writers[packClass].pack)
+	size, err := f.directory.getPackSize(f.home.lanes[packClass].writer.pack)
 	testutil.RequireNoError(t, err)
-	return size - f.writers[packClass].length
+	return size - f.home.lanes[packClass].writer.length
 }
 
 func TestOnlySmallGroupsOfTheSmallPackClassArePadded(t *testing.T) {
@@ -32,7 +32,7 @@ func TestCrashWhilePaddingIsWrittenOrOverwrittenLosesNothing(t *testing.T) {
 	runForEachCrashMode(t, func(t *testing.T, mode faultfs.CrashMode) {
 		fs, records := faultfs.New(), makeRecords(KindClaim, 0, 30, 1000)
 		f := openTestStore(t, fs)
-		packPath := f.directory.getPackPath(f.writers[PackClassSmall].pack)
+		packPath := f.directory.getPackPath(f.home.lanes[PackClassSmall].writer.pack)
 		var crashed []*faultfs.FS
 		fs.SetInjector(func(operation faultfs.Operation) error {
 			if operation.Kind == faultfs.OperationSync && operation.Path == packPath {

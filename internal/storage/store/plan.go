@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,14 +50,20 @@ func (s *Store) planRecovery(indexPath string) error {
 	if err != nil {
 		return err
 	}
-	for _, pack := range packs {
-		s.directory.lastSequence.Store(max(s.directory.lastSequence.Load(), pack.id.sequence))
+	packsByDisk, err := s.openDisks()
+	if err != nil {
+		return err
 	}
 	s.recovery.readers, s.recovery.newNames = map[packName]*salvageReader{}, map[packName]packName{}
 	s.recovery.earlierLostClaims, s.recovery.earlierLostRanges = maps.Clone(s.lost.scopes), maps.Clone(s.lost.ranges)
 	resetCause := retryAfterMediumError(func() error { return s.loadIndex(indexPath) })
 	if isEnvironmentError(resetCause) {
 		return resetCause
+	}
+	packs, err = s.assignPacks(packs, packsByDisk)
+	resetCause = cmp.Or(resetCause, err)
+	for _, pack := range packs {
+		s.directory.lastSequence.Store(max(s.directory.lastSequence.Load(), pack.id.sequence))
 	}
 	if err := s.readPackSizes(packs); err != nil {
 		return err
@@ -108,7 +115,7 @@ func (s *Store) planRecovery(indexPath string) error {
 			s.locations.registerPack(pack)
 		}
 	}
-	return nil
+	return s.recordMovedPacks()
 }
 
 // clearOwners is clearStaleOwners. Tables that have rows of lost claims are rebuilt together, and that counts as a
@@ -172,7 +179,7 @@ func (s *Store) loadIndex(path string) (err error) {
 	if s.index, err = openIndex(s.space, path, s.logger); err != nil {
 		return err
 	}
-	table, err := loadLocationTable(s.index, s.lost)
+	table, err := loadLocationTable(s.index, s.lost, &s.disks)
 	if err = errors.Join(err, s.index.getFailure()); err != nil {
 		return err
 	}
@@ -217,14 +224,14 @@ func (s *Store) readPackSizes(packs []packName) error {
 		}
 		var size int64
 		err := retryAfterMediumError(func() (err error) {
-			size, err = s.directory.getPackSize(pack)
+			size, err = s.getDirectory(pack).getPackSize(pack)
 			return err
 		})
 		if err = classifyPackError(err); err == nil {
 			s.recovery.sizes[pack] = size
 		} else if isUnreadable(err) {
 			s.recovery.statErrors[pack] = err
-		} else {
+		} else if !isOffline(err) {
 			return err
 		}
 	}

@@ -24,7 +24,8 @@ type packCheck struct {
 	expiryTime time.Time
 }
 
-// CheckPacks returns an error unless the indexed packs are still in the directory, with their lengths. Call it before
+// CheckPacks returns an error unless the indexed packs are still in their directories, with their lengths, or on disks
+// whose failure the epochs reflect. Call it before
 // telling another device that a blob is stored, because the index and open handles outlast a deleted file. After a
 // difference the store fails, so that the next Open records the loss.
 func (s *Store) CheckPacks() error {
@@ -32,6 +33,7 @@ func (s *Store) CheckPacks() error {
 		return err
 	}
 	defer s.operations.end()
+	s.recordDiskStates()
 	s.packCheck.mutex.Lock()
 	defer s.packCheck.mutex.Unlock()
 	startTime := time.Now()
@@ -42,8 +44,17 @@ func (s *Store) CheckPacks() error {
 		s.requestReopening(err)
 		return err
 	}
+	s.probeMedia()
+	defer s.recordDiskStates()
+	var changed []packName
+	var err error
 	rows := s.locations.listPacks()
-	changed, err := s.findChangedPacks(rows)
+	for _, online := range s.listOnlineDisks() {
+		packs, diskErr := findChangedPacks(online.directory, s.listPacksOn(online.added))
+		if !online.isOffline() {
+			changed, err = append(changed, packs...), errors.Join(err, diskErr)
+		}
+	}
 	for _, pack := range changed {
 		if row, _ := s.locations.getPack(pack.id); row.blobCount > 0 { // Otherwise a compaction has removed it.
 			s.requestReopening(fmt.Errorf("another program has deleted or truncated pack %s", pack))
@@ -57,8 +68,8 @@ func (s *Store) CheckPacks() error {
 }
 
 // findChangedPacks reads the sizes of the same packs as Open.
-func (s *Store) findChangedPacks(rows []packRow) (changed []packName, err error) {
-	packs, err := s.directory.listPacks()
+func findChangedPacks(directory *packDirectory, rows []packRow) (changed []packName, err error) {
+	packs, err := directory.listPacks()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -70,7 +81,7 @@ func (s *Store) findChangedPacks(rows []packRow) (changed []packName, err error)
 		if row.blobCount == 0 || (row.name.packClass == PackClassBulk && bulkCount > maxCheckedBulkPacks && isListed[row.name]) {
 			continue
 		}
-		size, err := s.directory.getPackSize(row.name)
+		size, err := directory.getPackSize(row.name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !isPackError(err) {
 			return nil, err
 		}

@@ -73,7 +73,8 @@ func (t *locationTable) scanQuarantine(ctx context.Context, refPrefix []byte, vi
 	return t.scanLocationRows(ctx, append([]byte{tableQuarantine}, refPrefix...), visit)
 }
 
-// SetRestoreHandler sets the function that is called after quarantined blobs have been indexed again.
+// SetRestoreHandler sets the function that is called after blobs have appeared or disappeared without a write or damage:
+// quarantined ones were indexed again, a disk has left or returned, or its blobs are no longer awaited.
 func (s *Store) SetRestoreHandler(handler func()) { s.restoreHandler.Store(&handler) }
 
 // RestoreQuarantined reads the records that were dropped as damaged or unreadable again, past the page cache, and
@@ -112,10 +113,14 @@ func (s *Store) reviewQuarantine(ctx context.Context, compacted *packID) (restor
 	if hasClaim && s.onClaimDropped != nil {
 		s.onClaimDropped()
 	}
+	s.notifyRestoreHandler()
+	return restoredCount, err
+}
+
+func (s *Store) notifyRestoreHandler() {
 	if handler := s.restoreHandler.Load(); handler != nil {
 		(*handler)()
 	}
-	return restoredCount, err
 }
 
 var errNotQuarantined = errors.New("the blob was stored again or freed")

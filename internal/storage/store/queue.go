@@ -13,7 +13,11 @@ type pendingWrite struct {
 	view      view
 	byteCount int64
 	done      func(error)
-	err       error // the result, set by commitQueue.commit
+	// disk is where the request is queued, and queuedBytes what it has added to packDisk.queuedBytes.
+	disk         *packDisk
+	queuedBytes  int64
+	refusedDisks []*packDisk
+	err          error // the result, set by commitQueue.commit
 	// deadline is when MaxDelay ends. It is zero without one.
 	deadline time.Time
 }

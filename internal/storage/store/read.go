@@ -75,7 +75,7 @@ func (s *Store) readBlob(ref blob.Ref, cursor *ReadCursor, read func(location) e
 	if cursor.last = s.findFollowingRecord(cursor.last, ref); cursor.last.isPresent() && read(cursor.last) == nil {
 		return nil
 	}
-	// Each repetition follows a drop of the blob or its move by a compaction or a repair.
+	// Each repetition follows a drop of the blob, its move by a compaction or a repair, or a failure of its disk.
 	for {
 		stored, err := s.findLocation(ref)
 		if err != nil {
@@ -90,6 +90,10 @@ func (s *Store) readBlob(ref blob.Ref, cursor *ReadCursor, read func(location) e
 		}
 		if isDamage(err) || (isPackError(err) && s.staysUnreadable(stored)) {
 			_, err = s.dropDamagedBlob(ref, stored)
+		} else if isOffline(err) || s.findOfflineDisk(stored) != nil {
+			row, _ := s.locations.getPack(stored.pack)
+			s.closeHandles(row.name)
+			continue
 		}
 		if err != nil {
 			return fmt.Errorf("read blob %s: %w", ref, err)

@@ -68,7 +68,7 @@ func (s *Store) Recover(indexer Indexer) (RecoveryReport, error) {
 		return report, fmt.Errorf("recover store: %w", classifyError(err))
 	}
 	s.isRecovered.Store(true)
-	return report, nil
+	return report, s.startDiskMonitors()
 }
 
 func (s *Store) replayPacks() error {
@@ -79,7 +79,10 @@ func (s *Store) replayPacks() error {
 	ends, accepted := make([]int64, len(rows)), readAcceptedDamage(s.directory)
 	for i, row := range rows {
 		var err error
-		if ends[i], err = s.replayContent(row, accepted[row.name.salt]); isUnreadable(err) {
+		ends[i], err = s.replayContent(row, accepted[row.name.salt])
+		if isOffline(err) {
+			continue // Its return reopens the store.
+		} else if isUnreadable(err) || (isPackError(err) && s.getDisk(row.name) != s.home) {
 			ends[i], err = 0, s.skipUnreadablePack(row.name, err)
 		}
 		if err != nil {
@@ -186,7 +189,7 @@ func (s *Store) resumeWriting(lastRow *packRow) error {
 		}
 	}
 	// Creating a pack takes four fsyncs, which the first edit should not wait for.
-	if _, err := s.getWriter(PackClassSmall); err != nil && !platform.IsDiskFull(err) {
+	if _, err := s.getWriter(s.home.lanes[PackClassSmall]); err != nil && !platform.IsDiskFull(err) {
 		return err
 	}
 	if err := s.saveMetadata(); err != nil || len(s.recovery.superseded) == 0 {
@@ -195,8 +198,10 @@ func (s *Store) resumeWriting(lastRow *packRow) error {
 	for _, pack := range s.recovery.superseded {
 		if s.isSequenceUnreadable(pack.id.sequence) {
 			s.unreadablePacks[pack] = true // This generation may have the only readable copies.
-		} else if err := s.removePack(pack); err != nil {
+		} else if err := s.removePack(pack); err != nil && s.getDisk(pack) == s.home {
 			return err
+		} else if err != nil && !isOffline(err) {
+			s.unreadablePacks[pack] = true // It keeps purges waiting.
 		}
 	}
 	return s.index.db.Delete([]byte{tableReplacedPack}, pebble.NoSync)
@@ -207,10 +212,10 @@ func (s *Store) reopenWriter(row packRow) error {
 	if err != nil {
 		return err
 	}
-	writer := &packWriter{pack: row.name, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
+	writer := &packWriter{pack: row.name, directory: s.directory, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
 	replayed, _ := s.locations.getPack(row.name.id)
 	writer.recordCount = replayed.blobCount
-	s.writers[row.name.packClass] = writer
+	s.home.lanes[row.name.packClass].writer = writer
 	writer.identity, err = s.directory.getPackIdentity(row.name)
 	return err
 }
@@ -225,8 +230,9 @@ func (s *Store) isSequenceUnreadable(sequence uint32) bool {
 }
 
 func (s *Store) openForAppending(pack packName) (file vfs.File, err error) {
+	directory := s.getDirectory(pack)
 	err = retryAfterMediumError(func() (err error) {
-		file, err = s.directory.fs.OpenReadWrite(s.directory.getPackPath(pack), vfs.WriteCategoryUnspecified)
+		file, err = directory.fs.OpenReadWrite(directory.getPackPath(pack), vfs.WriteCategoryUnspecified)
 		return err
 	})
 	return file, classifyPackError(err)
@@ -307,8 +313,9 @@ func (s *Store) prepareReplay(pack packName) error {
 		return nil
 	}
 	file, err := s.openForAppending(pack)
-	if errors.Is(err, fs.ErrPermission) { // Unix can fsync a file that another user owns.
-		file, err = s.directory.fs.Open(s.directory.getPackPath(pack))
+	// Unix can fsync a file that another user owns.
+	if directory := s.getDirectory(pack); errors.Is(err, fs.ErrPermission) || (platform.IsReadOnlyDisk(err) && directory != s.directory) {
+		file, err = directory.fs.Open(directory.getPackPath(pack))
 	}
 	if err != nil {
 		return classifyPackError(err)
@@ -348,7 +355,7 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 	case listed.isClosed:
 	case tail.hasDamage() || size < packHeaderSize:
 		s.manifest.setEntry(row.name, manifestEntry{intactLength: min(size, tail.getIntactLength()), isClosed: true, closedLength: min(size, tail.getClosedLength()), isClosedByReplay: true})
-		if err := s.directory.sync(); err != nil { // the manifest lists only packs whose names are durable
+		if err := s.getDirectory(row.name).sync(); err != nil { // the manifest lists only packs whose names are durable
 			return err
 		}
 		return s.manifest.save()

@@ -48,5 +48,8 @@ func (r *reserveShares) take(project ClaimScope, byteCount, freeBytes, reserve i
 
 // HasSpaceForEdit reports whether a request with MayUseReserve could store byteCount more bytes of project.
 func (s *Store) HasSpaceForEdit(project ClaimScope, byteCount int64) bool {
-	return s.reserveShares.hasRoom(project, byteCount, s.space.getFreeBytes(), s.space.reserve)
+	hasRoom := func(target *packDisk) bool {
+		return target.reserveShares.hasRoom(project, byteCount, target.estimateFreeBytes(), target.space.reserve)
+	}
+	return hasRoom(s.home) && (len(s.disks.listAdded()) == 0 || hasRoom(s.selectBulkDisk(nil, byteCount, nil)))
 }

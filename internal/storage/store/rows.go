@@ -19,8 +19,10 @@ const (
 	tableQuarantine      = 0x06 // ref, position, and any scope but the open one -> location
 	tableReplacedPack    = 0x07 // one replacedPack
 	tableScopedLocations = 0x08 // scope, ref -> location; tableLocations has the open scope
+	tablePackDisks       = 0x09 // pack name -> the id of its disk, unless that is the peer directory
 
 	tableKnownSequence = 0x0a // the highest sequence that was in use at a start, or whose bulk pack was compacted
+	tableOfflineDisks  = 0x0b // disk id -> the Unix time in nanoseconds at which it went offline
 	tableLossEpoch     = 0x0d
 )
 
@@ -65,6 +67,8 @@ type location struct {
 	plainSize uint32
 	// scope is stored in the key of the row.
 	scope Scope
+	// isAwaited is set only in an absent location. See LocatedBlob.IsAwaited.
+	isAwaited bool
 }
 
 func (l location) getPayloadOffset() int64 { return l.offset + l.scope.getHeaderSize() }

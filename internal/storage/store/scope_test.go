@@ -185,7 +185,7 @@ func TestHolesKeepEqualBlobsOfOtherScopes(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, f.InScope(Scope{1}).DropBlobs(KindContent, selectAll(listRefs(records))))
-	_, err := f.eraseInPlace(t.Context(), f.writers[PackClassBulk].pack)
+	_, err := f.eraseInPlace(t.Context(), f.home.lanes[PackClassBulk].writer.pack)
 	testutil.RequireNoError(t, errors.Join(err, f.Close(), f.directory.fs.RemoveAll(f.index.path)))
 	f = openFixture(t, options)
 	f.requireIsolation(t, records, isStored)

@@ -84,7 +84,7 @@ func (r *scriptedRun) runSession(seed int) {
 	texts := []Record{makeTextRecord(seed, 3000), makeTextRecord(seed+1, 20_000), makeTextRecord(seed+2, 3000)}
 	r.writeRecords(PackClassSmall, claims[0], claims[1], decisions[0], claims[2])
 	var smallPack []byte
-	if writer := r.store.writers[PackClassSmall]; writer != nil {
+	if writer := r.store.home.lanes[PackClassSmall].writer; writer != nil {
 		smallPack, _ = r.fs.ReadFile(r.store.directory.getPackPath(writer.pack))
 	}
 	r.writeRecords(PackClassSmall, wrapData(KindContent, smallPack[:min(len(smallPack), 3000)]), claims[3])

@@ -65,7 +65,9 @@ func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubRe
 		}
 		if err := pass.scrubPack(ctx, row, offset); err != nil {
 			err = fmt.Errorf("scrub pack %s: %w", row.name, err)
-			if !isPackError(err) || !s.probeDrive(row.name) {
+			if isOffline(err) {
+				continue // Its blobs count as absent.
+			} else if !isPackError(err) || !s.probeDrive(row.name) {
 				return pass.report, err
 			}
 			if failureCount++; failureCount <= maxReportedPackErrors {
@@ -210,9 +212,11 @@ func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, er
 		return true, nil
 	} else if err == nil {
 		record := Record{Kind: stored.kind, Ref: ref, Data: payload, IsCompressed: stored.encoding == encodingZstd}
-		return true, p.store.InScope(stored.scope).Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Records: []Record{record}})
+		return true, p.store.InScope(stored.scope).Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Root: ref, Records: []Record{record}})
 	}
-	if !isDamage(err) && (!isPackError(err) || !p.store.probeDrive(row.name)) {
+	if isOffline(err) {
+		return false, nil
+	} else if !isDamage(err) && (!isPackError(err) || !p.store.probeDrive(row.name)) {
 		return false, err
 	}
 	isDropped, err := p.store.dropDamagedBlob(ref, stored)

@@ -21,11 +21,14 @@ type spacePolicy struct {
 	reserve, bulkFloor, editFloor int64
 	// packSize is the length after which a pack class starts a new pack.
 	packSize int64
+	// totalBytes is the size of the file system, or 0.
+	totalBytes int64
 }
 
 func newSpacePolicy(directory *packDirectory, reserve int64) spacePolicy {
 	defaultReserve := int64(maxDefaultReserve)
-	if usage, err := directory.fs.GetDiskUsage(directory.path); err == nil && usage.TotalBytes > 0 {
+	usage, err := directory.fs.GetDiskUsage(directory.path)
+	if err == nil && usage.TotalBytes > 0 {
 		defaultReserve = min(defaultReserve, int64(usage.TotalBytes/16))
 	}
 	if reserve <= 0 {
@@ -34,15 +37,19 @@ func newSpacePolicy(directory *packDirectory, reserve int64) spacePolicy {
 	scale := min(reserve, defaultReserve)
 	// Half of bulkFloor, but a tiny reserve on a large disk must not produce tiny packs.
 	packSize := max(scale/4, defaultReserve/32, minPackSize)
-	return spacePolicy{directory: directory, ballast: &ballast{directory: directory}, reserve: reserve, bulkFloor: scale / 2, editFloor: scale / 128, packSize: packSize}
+	return spacePolicy{directory: directory, ballast: &ballast{directory: directory}, reserve: reserve, bulkFloor: scale / 2, editFloor: scale / 128, packSize: packSize, totalBytes: int64(min(usage.TotalBytes, math.MaxInt64))}
 }
 
 // getFreeBytes costs one statfs call. A file system that reports no usage counts as unlimited.
-func (d *packDirectory) getFreeBytes() int64 {
+func (d *packDirectory) getFreeBytes() (freeBytes int64) {
 	if d.isReadOnly {
 		return 0
 	}
 	usage, err := d.fs.GetDiskUsage(d.path)
+	if isOffline(err) {
+		return 0
+	}
+	defer func() { d.lastFreeBytes.Store(freeBytes) }()
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64
 	}
@@ -68,20 +75,25 @@ func (p spacePolicy) getFloor(request *WriteRequest, kind Kind) int64 {
 	}
 }
 
-// FreeBytes returns the free space of the disk, including the reserve.
-func (s *Store) FreeBytes() int64 { return s.space.getFreeBytes() }
+// FreeBytes returns the free space for content, including one reserve.
+func (s *Store) FreeBytes() int64 { return s.getBulkFreeBytes() }
+
+// FitsPeerDirectory is FitsLocalWrite for files in the peer directory. It differs only with added disks.
+func (s *Store) FitsPeerDirectory(byteCount int64) bool {
+	return s.space.getFreeBytes()-byteCount >= s.space.bulkFloor
+}
 
 // ReserveBytes returns the free space below which received content is refused.
 func (s *Store) ReserveBytes() int64 { return s.space.reserve }
 
 // HasSpace reports whether byteCount more bytes fit above the free-space reserve.
 func (s *Store) HasSpace(byteCount int64) bool {
-	return s.space.getFreeBytes()-byteCount >= s.space.reserve
+	return s.FreeBytes()-byteCount >= s.space.reserve
 }
 
 // FitsLocalWrite reports whether the store accepts byteCount bytes of local content of any size, which may use half of the reserve.
 func (s *Store) FitsLocalWrite(byteCount int64) bool {
-	return s.space.getFreeBytes()-byteCount >= s.space.bulkFloor
+	return s.FreeBytes()-byteCount >= s.space.bulkFloor
 }
 
 // IsReadOnly reports whether the store was opened with Options.ScratchDirectory.

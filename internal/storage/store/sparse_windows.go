@@ -1,7 +1,6 @@
 package store
 
 import (
-	"os"
 	"syscall"
 
 	"golang.org/x/sys/windows"
@@ -9,8 +8,8 @@ import (
 
 // hasHole reports whether pack is a sparse file, which the store makes it only to punch a hole.
 func (d *packDirectory) hasHole(pack packName, _ int64) bool {
-	info, err := os.Stat(d.getPackPath(pack))
-	if err != nil {
+	info, err := d.getPackIdentity(pack)
+	if info == nil || err != nil {
 		return false
 	}
 	attributes, isKnown := info.Sys().(*syscall.Win32FileAttributeData)

@@ -10,6 +10,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -82,7 +83,11 @@ type WriteRequest struct {
 	// MaxDelay, if positive, is how long the request waits for another one to start an fsync on its pack class.
 	MaxDelay time.Duration
 
-	packToClose packID // set by compaction: the pack class stops appending to this pack
+	// Placement, which may be nil, selects the disk of a bulk request. Without it, the disk of the blob Root is preferred.
+	Placement *Placement
+	Root      blob.Ref
+
+	packToClose packName // set by compaction: the pack class stops appending to this pack
 }
 
 // Indexer receives each group of newly durable claims and decisions, serially and in pack order, with the
@@ -121,8 +126,18 @@ type Options struct {
 	// GetPrivacy selects the scopes of ForProject; nil makes all projects open. It runs under the store's locks.
 	GetPrivacy func(project ClaimScope) Privacy
 
-	packSize      int64 // overrides spacePolicy.packSize in tests
-	minSealedSize int64 // overrides defaultMinSealedSize in tests
+	// Owner identifies the store in the markers of its added disks.
+	Owner []byte
+	// RepairDelay is how long the blobs of an offline disk are awaited. See LocatedBlob.IsAwaited.
+	RepairDelay time.Duration
+	// DiskTimeout is how long a call on an added disk may take; 0 selects a default.
+	DiskTimeout time.Duration
+	// SharesFileSystems lets AddDisk accept a file system that the store already uses.
+	SharesFileSystems bool
+
+	probeInterval time.Duration // overrides getProbeInterval in tests
+	packSize      int64         // overrides spacePolicy.packSize in tests
+	minSealedSize int64         // overrides defaultMinSealedSize in tests
 }
 
 // Stats counts the indexed blobs and the sum of their sizes as stored, after compression.
@@ -134,7 +149,7 @@ type Stats struct {
 // ErrClosed is returned by operations that start after Close.
 var ErrClosed = errors.New("store is closed")
 
-// Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, packTables.mutex, locationTable.mutex.
+// Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, erasedTables.mutex, locationTable.mutex.
 type Store struct {
 	*sharedState
 	view view
@@ -153,20 +168,19 @@ type sharedState struct {
 
 	directoryLock io.Closer
 	directoryPin  *atomicfile.DirectoryPin // nil for a read-only store or a simulated file system
+	home          *packDisk                // its directory and space follow
 	directory     *packDirectory
+	space         spacePolicy
+	disks         diskSet
 	manifest      *manifest
 	lost          *lostClaims
 	packCheck     packCheck
 	tables        packTables
 	driveFaults   driveFaults
-	space         spacePolicy
-	reserveShares reserveShares
 	index         *index
 	locations     *locationTable
 	handles       *handleCache
 	mediumHandles *handleCache // their reads bypass the page cache
-	queues        [packClassCount]*commitQueue
-	writers       [packClassCount]*packWriter // each is owned by the goroutine that runs its pack class's queue
 	activeGroups  activeGroups
 	writes        operationTracker
 	operations    operationTracker // everything but writes; closed last, because the Indexer of a queued write reads
@@ -185,7 +199,6 @@ type sharedState struct {
 	compactionMutex    sync.Mutex
 	punchedPacks       map[packName]punchedPack // guarded by compactionMutex
 	holeMarkers        map[packName]bool        // guarded by compactionMutex
-	saltOffset         uint64                   // random; a compaction adds it to the salt of its source
 	replacement        *packCopy                // guarded by compactionMutex: indexed, but its source is not removed yet
 }
 
@@ -199,8 +212,9 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{sharedState: &sharedState{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}}
-	s.holeMarkers, s.saltOffset, s.listClaimChunks, s.isClaim = map[packName]bool{}, generateSalt(), options.ListClaimChunks, options.IsClaim
-	s.getPrivacy = options.GetPrivacy
+	s.holeMarkers, s.listClaimChunks, s.isClaim = map[packName]bool{}, options.ListClaimChunks, options.IsClaim
+	s.getPrivacy, s.disks.options, s.disks.byPack = options.GetPrivacy, options, map[packName]*addedDisk{}
+	s.disks.lifetime, s.disks.stop = context.WithCancel(context.Background())
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}
@@ -210,7 +224,8 @@ func Open(options Options) (*Store, error) {
 func (s *Store) open(options Options) (err error) {
 	s.directory = newPackDirectory(options.FS, options.Directory)
 	fs := s.directory.fs
-	s.handles, s.mediumHandles = newHandleCache(s.directory.openPack), newHandleCache(s.directory.openPackUncached)
+	s.handles = newHandleCache(func(pack packName) (packFile, error) { return s.getDirectory(pack).openPack(pack) })
+	s.mediumHandles = newHandleCache(func(pack packName) (packFile, error) { return s.getDirectory(pack).openPackUncached(pack) })
 	if s.directory.isReadOnly = options.ScratchDirectory != ""; !s.IsReadOnly() {
 		if err := s.directory.create(); err != nil {
 			return err
@@ -225,18 +240,13 @@ func (s *Store) open(options Options) (err error) {
 		}
 		_ = fs.RemoveAll(s.directory.getSpoolPath()) // Files that a crash left there only take space.
 	}
-	s.space = newSpacePolicy(s.directory, options.ReserveBytes)
+	s.home = s.newPackDisk(s.directory)
+	s.space = s.home.space
 	if options.KeepsBallast && !s.IsReadOnly() {
 		s.space.ballast.enable()
 		s.space.ballast.release(metadataBytes)
 	}
-	s.tables.minSealedSize, s.tables.isErased = cmp.Or(options.minSealedSize, defaultMinSealedSize), map[packName]bool{}
-	s.space.packSize = cmp.Or(options.packSize, s.space.packSize)
-	for packClass := range packClassCount {
-		s.queues[packClass] = newCommitQueue(min(maxGroupBytes, s.space.packSize), func() bool { return s.index.isBehind() }, func(writes []*pendingWrite) groupTimes {
-			return s.commitGroup(packClass, writes)
-		})
-	}
+	s.tables.minSealedSize = cmp.Or(options.minSealedSize, defaultMinSealedSize)
 	if s.manifest, err = readManifest(s.directory); err != nil {
 		return err
 	}
@@ -275,18 +285,23 @@ func (s *Store) ClaimLossCount() uint64 { return s.locations.claimLossCount.Load
 // Close completes the queued writes, waits for running operations and flushes the index. Cancel any
 // Scrub, ScanContent or Compact first. Further calls do nothing.
 func (s *Store) Close() error {
+	s.stopDiskTasks()
 	if !s.writes.refuseNew() {
 		return nil
 	}
-	for _, queue := range s.queues {
-		queue.disableDelays()
+	for _, online := range s.listOnlineDisks() {
+		for _, target := range online.lanes {
+			target.queue.disableDelays()
+		}
 	}
 	s.writes.running.Wait()
 	s.operations.refuseNew()
 	s.operations.running.Wait()
-	s.sealOpenPack(PackClassBulk)
+	for _, online := range s.listOnlineDisks() {
+		s.sealOpenPack(online.lanes[PackClassBulk])
+	}
 	var err error
-	if writer := s.writers[PackClassSmall]; writer != nil {
+	if writer := s.home.lanes[PackClassSmall].writer; writer != nil {
 		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
 	}
 	if s.isRecovered.Load() {
@@ -309,9 +324,13 @@ func (s *Store) saveMetadata() error {
 }
 
 func (s *Store) closeFiles() (err error) {
-	for _, writer := range s.writers {
-		if writer != nil {
-			err = errors.Join(err, writer.file.Close())
+	s.disks.stop()
+	s.closeDisks()
+	if s.home != nil {
+		for _, target := range s.home.lanes {
+			if target.writer != nil {
+				err = errors.Join(err, target.writer.file.Close())
+			}
 		}
 	}
 	s.handles.closeAll()

@@ -25,12 +25,16 @@ const (
 	tableTrailerSize = 4
 )
 
-// packTables serializes the writes and erasures of tables with each other, and with the removal of packs.
+// packTables says which packs get tables.
 type packTables struct {
 	minSealedSize int64
 	// lastEarlierSequence is the highest sequence at Open. This process appends no record to a bulk pack up to it.
 	lastEarlierSequence uint32
-	mutex               sync.Mutex
+}
+
+// erasedTables serializes the writes and erasures of the tables on one disk with each other, and with the removal of packs.
+type erasedTables struct {
+	mutex sync.Mutex
 	// isErased has the packs that must not get a table. The value is false while one may still have a table.
 	isErased map[packName]bool
 }
@@ -66,7 +70,7 @@ func decodeTable(payload []byte, pack packID, tableOffset int64) (entries []entr
 func (s *Store) buildTable(writer *packWriter) []entry {
 	size := int64(len(writer.table) + tableTrailerSize)
 	isUseful := len(writer.table) > 0 && writer.length >= s.tables.minSealedSize
-	if !isUseful || size > blob.MaxSize || s.space.getFreeBytes()-size < s.space.editFloor {
+	if space := s.getDisk(writer.pack).space; !isUseful || size > blob.MaxSize || space.getFreeBytes()-size < space.editFloor {
 		return nil
 	}
 	payload := binary.BigEndian.AppendUint32(slices.Clip(writer.table), uint32(size))
@@ -75,9 +79,10 @@ func (s *Store) buildTable(writer *packWriter) []entry {
 
 // sealPack appends and indexes the table, if the pack gets one. A failure costs only the table, and closes the file of writer.
 func (s *Store) sealPack(writer *packWriter) (isOpen bool) {
-	s.tables.mutex.Lock()
-	defer s.tables.mutex.Unlock()
-	_, isForbidden := s.tables.isErased[writer.pack]
+	tables := &s.getDisk(writer.pack).tables
+	tables.mutex.Lock()
+	defer tables.mutex.Unlock()
+	_, isForbidden := tables.isErased[writer.pack]
 	table := s.buildTable(writer)
 	if table == nil || isForbidden || s.Err() != nil {
 		return true
@@ -85,10 +90,10 @@ func (s *Store) sealPack(writer *packWriter) (isOpen bool) {
 	return s.appendAndIndex(writer, &group{entries: table}) == nil
 }
 
-// sealOpenPack precedes the end of the writer of packClass.
-func (s *Store) sealOpenPack(packClass PackClass) {
-	if writer := s.writers[packClass]; writer != nil && packClass == PackClassBulk && !s.sealPack(writer) {
-		s.writers[packClass] = nil
+// sealOpenPack precedes the end of the writer of a lane.
+func (s *Store) sealOpenPack(target *lane) {
+	if target.writer != nil && target.packClass == PackClassBulk && !s.sealPack(target.writer) {
+		target.writer = nil
 	}
 }
 
@@ -99,7 +104,7 @@ func (s *Store) beginLateSeal(row packRow) *packWriter {
 	if !lacksTable || s.IsReadOnly() {
 		return nil
 	}
-	return &packWriter{pack: row.name, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
+	return &packWriter{pack: row.name, directory: s.getDirectory(row.name), codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
 }
 
 // finishLateSeal follows a scan that has found every record intact. The table depends only on those records, so two
@@ -110,13 +115,13 @@ func (s *Store) finishLateSeal(writer *packWriter) {
 	}
 	defer s.compactionMutex.Unlock()
 	row, _ := s.locations.getPack(writer.pack.id)
-	size, err := s.directory.getPackSize(writer.pack)
+	size, err := writer.directory.getPackSize(writer.pack)
 	isUnchanged := err == nil && size == writer.length && row.cursor == writer.length
 	hasDamage := row.quarantinedCount > 0 || len(row.skippedRanges) > 0 || s.manifest.getEntry(writer.pack).isClosed
 	if !isUnchanged || hasDamage || s.buildTable(writer) == nil {
 		return
 	}
-	if writer.identity, err = s.directory.getPackIdentity(writer.pack); err == nil {
+	if writer.identity, err = writer.directory.getPackIdentity(writer.pack); err == nil {
 		writer.file, err = s.openForAppending(writer.pack)
 	}
 	if err == nil && s.sealPack(writer) {
@@ -143,14 +148,16 @@ func (s *Store) sealCopy(replacement *packCopy) error {
 // eraseTable makes a replay read all of a pack. If the disk refuses that, the caller continues, so that freeing and
 // purges do not depend on one sector. A replay then still distrusts the table if the pack has holes.
 func (s *Store) eraseTable(id packID) {
-	s.tables.mutex.Lock()
-	defer s.tables.mutex.Unlock()
+	row, _ := s.locations.getPack(id)
+	tables := &s.getDisk(row.name).tables
+	tables.mutex.Lock()
+	defer tables.mutex.Unlock()
 	row, isPresent := s.locations.getPack(id)
-	if !isPresent || row.name.packClass != PackClassBulk || s.IsReadOnly() || s.tables.isErased[row.name] {
+	if !isPresent || row.name.packClass != PackClassBulk || s.IsReadOnly() || tables.isErased[row.name] {
 		return
 	}
 	err := s.eraseTableLocked(row)
-	if s.tables.isErased[row.name] = err == nil; err != nil {
+	if tables.isErased[row.name] = err == nil; err != nil {
 		s.logger.Debug("cannot erase the table of contents of a pack", "pack", row.name, "error", err)
 	}
 }
@@ -160,7 +167,7 @@ func (s *Store) eraseTableLocked(row packRow) error {
 		return nil
 	}
 	// The write must neither create a missing pack nor extend a truncated one.
-	if size, err := s.directory.getPackSize(row.name); err != nil {
+	if size, err := s.getDirectory(row.name).getPackSize(row.name); err != nil {
 		return err
 	} else if size < row.cursor {
 		return errDamaged
@@ -208,7 +215,7 @@ func (s *Store) replayTable(row packRow, size int64) (isReplayed bool, err error
 		return false, nil
 	}
 	entries := slices.DeleteFunc(s.readTable(row.name, size), func(listed entry) bool { return listed.location.offset < row.cursor })
-	if len(entries) == 0 || s.directory.hasHole(row.name, size) {
+	if len(entries) == 0 || s.getDirectory(row.name).hasHole(row.name, size) {
 		return false, nil
 	}
 	if err := findPreviousLocations(s.locations, entries); err != nil {

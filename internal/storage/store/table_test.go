@@ -158,7 +158,7 @@ func TestFailedSealLosesNoBlobAndRefusesNoWrite(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := append(f.writeFootage(t), makeRecord(KindContent, 100, 100))
-	fs.SetInjector(faultfs.FailOnce(faultfs.OperationSync, f.writers[PackClassBulk].pack.String(), syscall.EIO))
+	fs.SetInjector(faultfs.FailOnce(faultfs.OperationSync, f.home.lanes[PackClassBulk].writer.pack.String(), syscall.EIO))
 	f.writeEach(t, PackClassBulk, records[len(records)-1])
 	f.reopenWithoutIndex(t, fs).requireStored(t, records...)
 }
@@ -168,7 +168,7 @@ func TestPackWithAHoleOfAnotherProgramIsRead(t *testing.T) {
 	f := openFixture(t, options)
 	records := f.writeFootage(t)
 	stored := f.listLocations(t)[records[3].getKey()]
-	pack := f.writers[PackClassBulk].pack
+	pack := f.home.lanes[PackClassBulk].writer.pack
 	testutil.RequireNoError(t, errors.Join(f.Close(), os.RemoveAll(filepath.Join(options.Directory, "index"))))
 	file, err := f.openForAppending(pack)
 	testutil.RequireNoError(t, err)
@@ -214,9 +214,9 @@ func TestDamageThatAWriteFindsStaysAbsentAfterARebuild(t *testing.T) {
 	damaged := f.writeFootage(t)[3]
 	f.flipRecordBit(t, fs, damaged, recordHeaderSize)
 	f.writeEach(t, PackClassBulk, damaged)
-	replacement := f.writers[PackClassBulk].pack
+	replacement := f.home.lanes[PackClassBulk].writer.pack
 	f.dropRecords(t, damaged)
-	_, err := f.compactPack(t.Context(), replacement)
+	_, err := f.compactPack(t.Context(), replacement, f.home)
 	testutil.RequireNoError(t, err)
 	requireEqual(t, "presence of the damaged blob", false, f.reopenWithoutIndex(t, fs).isStored(t, damaged))
 }

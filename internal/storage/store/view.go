@@ -94,7 +94,8 @@ func (s *Store) SharesScopeWith(other *Store) bool {
 // findLocation looks ref up in the scopes of the view.
 func (s *Store) findLocation(ref blob.Ref) (found location, err error) {
 	for _, scope := range s.ListScopes() {
-		if found, err = s.locations.findLocation(blobKey{scope, ref}); found.isPresent() || err != nil {
+		found, err = s.locations.findLocation(blobKey{scope, ref})
+		if found = s.hideOffline(found); found.isPresent() || err != nil {
 			break
 		}
 	}
@@ -104,7 +105,7 @@ func (s *Store) findLocation(ref blob.Ref) (found location, err error) {
 // findLocations looks refs up in the scopes of the view.
 func (s *Store) findLocations(refs []blob.Ref) ([]location, error) {
 	scopes := s.ListScopes()
-	found, err := s.locations.findLocations(buildKeys(scopes[0], refs))
+	found, err := s.findOnlineLocations(buildKeys(scopes[0], refs))
 	for scopes = scopes[1:]; len(scopes) > 0 && err == nil; scopes = scopes[1:] {
 		var keys []blobKey
 		var indexes []int
@@ -114,9 +115,21 @@ func (s *Store) findLocations(refs []blob.Ref) ([]location, error) {
 			}
 		}
 		var later []location
-		later, err = s.locations.findLocations(keys)
+		later, err = s.findOnlineLocations(keys)
 		for position, index := range indexes {
-			found[index] = later[position]
+			if later[position] != (location{}) {
+				found[index] = later[position]
+			}
+		}
+	}
+	return found, err
+}
+
+func (s *Store) findOnlineLocations(keys []blobKey) ([]location, error) {
+	found, err := s.locations.findLocations(keys)
+	if s.disks.findOffline() != nil {
+		for index := range found {
+			found[index] = s.hideOffline(found[index])
 		}
 	}
 	return found, err
@@ -176,7 +189,7 @@ func (s *Store) keepOpenBlobs(records []Record, indexes []int) error {
 	for position, index := range indexes {
 		keys[position].ref = records[index].Ref
 	}
-	found, err := s.locations.findLocations(keys)
+	found, err := s.findOnlineLocations(keys)
 	for position, index := range indexes {
 		if found[position].satisfies(records[index].Kind) {
 			records[index].Scope = Scope{}

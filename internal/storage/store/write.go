@@ -36,7 +36,7 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 		return err
 	}
 	// On an idle pack class the caller commits its own request, which saves two goroutine wake-ups.
-	queue := s.queues[request.PackClass]
+	queue := write.getQueue()
 	if queue.enqueue(write) && queue.commitOnce() {
 		go queue.commitAll()
 	}
@@ -52,14 +52,14 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 }
 
 // Submit is Write without waiting. The store retains the records until it calls done, which must not
-// block. Valid requests without decisions that have the same PackClass and flow complete in the order of submission.
+// block. Valid requests without decisions that have the same PackClass, disk and flow complete in the order of submission.
 func (s *Store) Submit(request WriteRequest, done func(error)) {
 	write, err := s.prepareWrite(request, done)
 	if err != nil {
 		done(err)
 		return
 	}
-	if queue := s.queues[request.PackClass]; queue.enqueue(write) {
+	if queue := write.getQueue(); queue.enqueue(write) {
 		go queue.commitAll()
 	}
 }
@@ -78,10 +78,13 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	if s.view.kind == viewAllScopes {
 		return nil, errcode.Invalid.Errorf("a view of all scopes cannot be written")
 	}
-	write := &pendingWrite{WriteRequest: request, view: s.view, done: func(err error) {
-		done(err)
-		s.writes.end()
-	}}
+	write := &pendingWrite{WriteRequest: request, view: s.view}
+	write.done = func(err error) {
+		if !s.finishOnDisk(write, err) {
+			done(err)
+			s.writes.end()
+		}
+	}
 	for _, record := range request.Records {
 		if len(record.Data) > blob.MaxSize {
 			return nil, errcode.TooLarge.Errorf("blob of %d bytes exceeds the maximum of %d", len(record.Data), blob.MaxSize)
@@ -103,7 +106,15 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	if write.byteCount > maxRequestBytes {
 		return nil, errcode.TooLarge.Errorf("write request of %d bytes exceeds the maximum of %d", write.byteCount, maxRequestBytes)
 	}
-	return write, s.writes.begin()
+	if err := s.writes.begin(); err != nil {
+		return nil, err
+	}
+	if request.packToClose != (packName{}) {
+		write.disk = s.getDisk(request.packToClose)
+	} else {
+		s.routeWrite(write)
+	}
+	return write, nil
 }
 
 func getEncodedSize(record Record) int64 {
@@ -111,32 +122,31 @@ func getEncodedSize(record Record) int64 {
 }
 
 // commitGroup deduplicates, compresses, appends, fsyncs and indexes the records of writes, and sets their results.
-func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) groupTimes {
+func (s *Store) commitGroup(target *lane, writes []*pendingWrite) groupTimes {
 	err := s.assignScopes(writes)
 	group := newGroup(writes)
-	s.activeGroups.register(packClass, group)
-	defer s.activeGroups.register(packClass, nil)
+	s.activeGroups.register(target, group)
+	defer s.activeGroups.register(target, nil)
 	if err == nil {
 		err = s.index.waitForBacklog(lightBacklogFactor) // The queue has held back all but light groups.
 	}
 	if err == nil {
-		err = s.selectEntries(group)
+		err = s.selectEntries(group, target.disk)
 	}
 	if err == nil && len(group.entries) > 0 {
 		release := s.compressEntries(group.entries)
-		if err = s.appendGroup(packClass, group); err != nil && !platform.IsDiskFull(err) {
-			s.driveFaults.recordWriteFailure()
-		}
+		err = s.appendGroup(target, group)
+		s.recordAppend(target.disk, err)
 		release()
 	}
-	if platform.IsReadOnlyDisk(err) {
+	if platform.IsReadOnlyDisk(err) && target.disk == s.home {
 		s.index.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
 	} else if errors.Is(err, atomicfile.ErrDirectoryReplaced) {
 		s.requestReopening(err)
 	}
 	for _, write := range writes {
-		if writer := s.writers[packClass]; writer != nil && writer.pack.id == write.packToClose {
-			write.err = s.closeWriter(packClass)
+		if writer := target.writer; writer != nil && writer.pack == write.packToClose {
+			write.err = s.closeWriter(target)
 		}
 		if write.err == nil {
 			write.err = classifyError(err)
@@ -145,23 +155,35 @@ func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) groupTi
 	return group.times
 }
 
-func (s *Store) appendGroup(packClass PackClass, group *group) error {
+// recordAppend notes the outcome of an append to a pack.
+func (s *Store) recordAppend(target *packDisk, err error) {
+	switch hasFailed := err != nil && !platform.IsDiskFull(err); {
+	case target != s.home && hasFailed:
+		target.writeErr.Store(&err)
+	case target != s.home:
+		target.directory.getFreeBytes()
+	case hasFailed:
+		s.driveFaults.recordWriteFailure()
+	}
+}
+
+func (s *Store) appendGroup(target *lane, group *group) error {
 	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindDecision }) ||
 		slices.ContainsFunc(group.writes, func(write *pendingWrite) bool { return write.UsesBallast }) {
 		s.space.ballast.release(sumEncodedSizes(group.entries) + metadataBytes)
-		if !s.canAppend(packClass) {
+		if !target.canAppend() {
 			s.space.ballast.releaseForFiles()
 		}
-	} else if s.compactionMutex.TryLock() { // A running compaction may need the released space.
+	} else if target.disk == s.home && s.compactionMutex.TryLock() { // A running compaction may need the released space.
 		s.space.ballast.restore()
 		s.compactionMutex.Unlock()
 	}
-	writer, err := s.getWriter(packClass)
+	writer, err := s.getWriter(target)
 	if err != nil {
 		return fmt.Errorf("create pack: %w", err)
 	}
 	if err = s.appendAndIndex(writer, group); err != nil {
-		s.writers[packClass] = nil
+		target.writer = nil
 	}
 	return err
 }
@@ -169,14 +191,14 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 // appendAndIndex closes the pack and the file of writer after a failure.
 func (s *Store) appendAndIndex(writer *packWriter, group *group) (err error) {
 	previousLength, startTime := writer.durableLength, time.Now()
-	if err = writer.checkLinked(s.directory); err == nil { // An append would hide a truncation.
+	if err = writer.checkLinked(); err == nil { // An append would hide a truncation.
 		err = writer.extendPadding(sumEncodedSizes(group.entries), s.space)
 	}
 	if err == nil {
 		err = writer.appendDurably(group.entries)
 	}
 	if err == nil {
-		err = writer.checkLinked(s.directory)
+		err = writer.checkLinked()
 	}
 	if err == nil {
 		group.times.disk = time.Since(startTime)
@@ -195,41 +217,51 @@ func (s *Store) appendAndIndex(writer *packWriter, group *group) (err error) {
 	return nil
 }
 
-func (s *Store) canAppend(packClass PackClass) bool {
-	return s.writers[packClass] != nil && !s.writers[packClass].isFull(s.space.packSize)
-}
+func (l *lane) canAppend() bool { return l.writer != nil && !l.writer.isFull(l.disk.space.packSize) }
 
-// getWriter returns the writer of pack class, with a new pack if the last one is full or closed.
-func (s *Store) getWriter(packClass PackClass) (*packWriter, error) {
-	if s.canAppend(packClass) {
-		return s.writers[packClass], nil
+// getWriter returns the writer of a lane, with a new pack if the last one is full or closed.
+func (s *Store) getWriter(target *lane) (*packWriter, error) {
+	if target.canAppend() {
+		return target.writer, nil
 	}
-	s.sealOpenPack(packClass)
-	if err := s.closeWriter(packClass); err != nil {
+	s.sealOpenPack(target)
+	if err := s.closeWriter(target); err != nil {
 		return nil, err
 	}
-	pack := generatePackName(packID{sequence: s.directory.lastSequence.Add(1)}, packClass)
-	writer, err := createPack(s.directory, pack)
+	pack := generatePackName(packID{sequence: s.directory.lastSequence.Add(1)}, target.packClass)
+	writer, err := s.createPackOn(target.disk, pack)
 	if err != nil {
 		return nil, err
 	}
-	s.locations.registerPack(pack)
+	if target.disk != s.home {
+		s.manifest.reserveSequence(pack) // The disk may be offline at the next start.
+	}
 	s.manifest.setEntry(pack, manifestEntry{intactLength: writer.durableLength})
 	if err := s.space.ballast.retryAfterRelease(s.manifest.save); err != nil {
 		// The pack stays, because the manifest on disk may list it.
 		return nil, errors.Join(err, writer.file.Close())
 	}
-	s.writers[packClass] = writer
+	target.writer = writer
 	return writer, nil
 }
 
-// closeWriter ends the appends to the current pack of pack class, if there is one.
-func (s *Store) closeWriter(packClass PackClass) error {
-	writer := s.writers[packClass]
+// createPackOn creates and registers a pack.
+func (s *Store) createPackOn(target *packDisk, pack packName) (*packWriter, error) {
+	writer, err := createPack(target.directory, pack)
+	if err == nil {
+		s.disks.assignPack(pack, target.added)
+		s.locations.registerPack(pack)
+	}
+	return writer, err
+}
+
+// closeWriter ends the appends to the current pack of a lane, if there is one.
+func (s *Store) closeWriter(target *lane) error {
+	writer := target.writer
 	if writer == nil {
 		return nil
 	}
-	s.writers[packClass] = nil
+	target.writer = nil
 	s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
 	return writer.file.Close()
 }

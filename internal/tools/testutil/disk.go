@@ -7,14 +7,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 )
 
 // Disk is a small ext4 file system on a loop device. It needs Linux and the right to mount.
 type Disk struct {
 	// Directory is the mount point.
-	Directory string
-	imagePath string
+	Directory   string
+	imagePath   string
+	isUnmounted bool
 }
 
 // MountDisk mounts a new disk of byteCount bytes with the given mount options, until the test ends.
@@ -37,7 +39,11 @@ func mountImage(t testing.TB, imagePath, mountOptions string) *Disk {
 	t.Helper()
 	disk := &Disk{Directory: t.TempDir(), imagePath: imagePath}
 	RequirePrerequisite(t, runCommand("mount", "-o", "loop,"+mountOptions, disk.imagePath, disk.Directory))
-	t.Cleanup(func() { RequireNoError(t, runCommand("umount", "--lazy", disk.Directory)) })
+	t.Cleanup(func() {
+		if !disk.isUnmounted {
+			disk.Unmount(t)
+		}
+	})
 	return disk
 }
 
@@ -98,4 +104,38 @@ func (d *Disk) TriggerError(t testing.TB) {
 	t.Helper()
 	deviceName := filepath.Base(strings.TrimSpace(RunProgram(t, "findmnt", "--noheadings", "--output", "SOURCE", "--mountpoint", d.Directory)))
 	RequirePrerequisite(t, os.WriteFile(filepath.Join("/sys/fs/ext4", deviceName, "trigger_fs_error"), []byte("test"), 0))
+}
+
+// Unmount leaves an empty mount point, although files are open.
+func (d *Disk) Unmount(t testing.TB) {
+	t.Helper()
+	RequireNoError(t, runCommand("umount", "--lazy", d.Directory))
+	d.isUnmounted = true
+}
+
+// MountAt mounts an unmounted disk at directory, which becomes its Directory.
+func (d *Disk) MountAt(t testing.TB, directory string) {
+	t.Helper()
+	d.Directory = directory
+	WaitUntil(t, func() error { return runCommand("mount", "-o", "loop", d.imagePath, directory) })
+	d.isUnmounted = false
+}
+
+// Freeze blocks every write until thaw is called, or the test ends.
+func (d *Disk) Freeze(t testing.TB) (thaw func()) {
+	t.Helper()
+	RequirePrerequisite(t, runCommand("fsfreeze", "--freeze", d.Directory))
+	thaw = sync.OnceFunc(func() { RequireNoError(t, runCommand("fsfreeze", "--unfreeze", d.Directory)) })
+	t.Cleanup(thaw)
+	return thaw
+}
+
+// ShutDown makes every read and write fail, and loses what is not synced. repair waits until no file is open.
+func (d *Disk) ShutDown(t testing.TB) (repair func()) {
+	t.Helper()
+	RequirePrerequisite(t, runCommand(FindProgram(t, "xfs_io"), "-x", "-c", "shutdown", d.Directory))
+	return func() {
+		WaitUntil(t, func() error { return runCommand("umount", d.Directory) })
+		d.MountAt(t, d.Directory)
+	}
 }
