@@ -148,7 +148,9 @@ func (q *Downloader) listMissingTrees(project claim.ProjectID, refs ...blob.Ref)
 
 // FetchIfMissing starts fetching the missing trees of a kept project whose root blob is one of refs.
 func (q *Downloader) FetchIfMissing(project claim.ProjectID, refs ...blob.Ref) {
-	isAwaited := func(missing completeness.MissingTree) bool { return q.Content.GetTrees(project).IsAwaited(missing.Root) }
+	isAwaited := func(missing completeness.MissingTree) bool {
+		return q.Content.GetTrees(project).IsAwaited(missing.Root)
+	}
 	q.admitMissingTrees(project, slices.DeleteFunc(q.listMissingTrees(project, refs...), isAwaited))
 }
 

@@ -7,15 +7,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
-	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/timedfs"
 )
@@ -106,11 +109,8 @@ func (s *Store) openDisk(added *addedDisk, mountPath string) (opened *packDisk, 
 	timeout := s.getDiskTimeout() / attachTimeoutDivisor
 	timer := time.AfterFunc(timeout, func() { timed.Fail(fmt.Errorf("it has not responded for %s", timeout)) })
 	medium, err := inspectDisk(directory)
-	var lockErr error
-	if err == nil && !s.IsReadOnly() { // The lock lasts until the disk is offline.
-		if _, lockErr = timed.Lock(directory.joinPath("lock")); lockErr != nil && !platform.IsReadOnlyDisk(lockErr) && !platform.IsMediumError(lockErr) {
-			err = fmt.Errorf("lock its directory, which another process may be using: %w", lockErr)
-		}
+	if err == nil && !s.IsReadOnly() {
+		err = lockMarker(directory, timed)
 	}
 	if timer.Stop(); err == nil {
 		packs, err = directory.listPacks()
@@ -124,10 +124,24 @@ func (s *Store) openDisk(added *addedDisk, mountPath string) (opened *packDisk, 
 	}
 	opened = s.newPackDisk(directory)
 	opened.added, opened.timed, opened.mountPath, opened.medium = added, timed, mountPath, medium
-	if directory.getFreeBytes(); lockErr != nil {
-		opened.writeErr.Store(&lockErr)
-	}
+	directory.getFreeBytes()
 	return opened, slices.DeleteFunc(packs, func(pack packName) bool { return pack.packClass != PackClassBulk }), nil
+}
+
+// lockMarker holds until the disk is offline. It writes nothing, and vfs.FS.Lock would block the locks of all other
+// disks while this one hangs. On Windows a lock would prevent reads of the marker, so the peer's own lock must suffice.
+func lockMarker(directory *packDirectory, timed *timedfs.FS) error {
+	if !directory.isSystem() || runtime.GOOS == "windows" {
+		return nil
+	}
+	lock := flock.New(directory.joinPath(markerFileName), flock.SetFlag(os.O_RDONLY))
+	return timed.HoldUntilOffline(func() (io.Closer, error) {
+		isLocked, err := lock.TryLock()
+		if err == nil && !isLocked {
+			err = errors.New("another process, such as a copy of this peer, is using it")
+		}
+		return lock, err
+	})
 }
 
 func inspectDisk(directory *packDirectory) (disk.Medium, error) {

@@ -120,9 +120,6 @@ func (s *Store) unlistEmptyDisk(source *packDisk) error {
 	}
 	crashpoint.Reach()
 	// A pack that another program has put there stays, and so does the directory.
-	for _, fileName := range []string{"lock", "probe", "probe.tmp"} {
-		_ = source.timed.Remove(source.directory.joinPath(fileName))
-	}
 	if packs, err := source.directory.listPacks(); len(packs) == 0 && err == nil {
 		_ = source.timed.RemoveAll(source.directory.path)
 	}

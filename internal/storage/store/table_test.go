@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/compression"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -219,4 +220,53 @@ func TestDamageThatAWriteFindsStaysAbsentAfterARebuild(t *testing.T) {
 	_, err := f.compactPack(t.Context(), replacement, f.home)
 	testutil.RequireNoError(t, err)
 	requireEqual(t, "presence of the damaged blob", false, f.reopenWithoutIndex(t, fs).isStored(t, damaged))
+}
+
+func TestRotThatATableHidesFromARebuildIsFoundByEachUse(t *testing.T) {
+	records := makeRecords(KindContent, 0, 4, 900)
+	rotten, refs := records[1], listRefs(records)
+	uses := map[string]func(*testing.T, *fixture){
+		"verification": func(t *testing.T, f *fixture) {
+			failed, err := f.VerifyBlobs(t.Context(), refs)
+			testutil.RequireNoError(t, err)
+			requireEqual(t, "failed blobs", refs[1:2], failed)
+		},
+		"read": func(t *testing.T, f *fixture) {
+			_, sizes := f.AppendBlobs(make([]byte, 0, 1<<20), refs)
+			requireEqual(t, "blobs of AppendBlobs and ReadRun", []int{1, 1}, []int{len(sizes), f.ReadRun(refs, func(compression.Payload) {})})
+			f.requireAbsent(t, rotten)
+		},
+		"scrub": func(t *testing.T, f *fixture) {
+			report, err := f.Scrub(t.Context(), ScrubOptions{IsResumable: true})
+			testutil.RequireNoError(t, err)
+			requireEqual(t, "damaged blobs", []Damage{{Ref: rotten.Ref}}, report.Damaged)
+		},
+		"compaction": func(t *testing.T, f *fixture) {
+			f.dropRecords(t, records[3])
+			_, err := f.CompactAll(t.Context())
+			testutil.RequireNoError(t, err)
+		},
+		"local write": func(t *testing.T, f *fixture) { f.writeEach(t, PackClassBulk, rotten) },
+	}
+	for name, use := range uses {
+		t.Run(name, func(t *testing.T) {
+			fs := faultfs.New()
+			f := openTestStore(t, fs)
+			f.writeEach(t, PackClassBulk, records...)
+			f.flipRecordBit(t, fs, rotten, recordHeaderSize+100)
+			for rebuildCount := range 2 {
+				testutil.RequireNoError(t, errors.Join(f.Close(), fs.RemoveAll(testIndexPath)))
+				if f = openTestStore(t, fs); rebuildCount == 0 {
+					requireEqual(t, "replayed bytes", int64(0), f.report.ReplayedBytes)
+					use(t, f)
+				}
+				_, isPresent, err := f.Stat(rotten.Ref)
+				testutil.RequireNoError(t, err)
+				if requireEqual(t, "presence", name == "local write", isPresent); isPresent {
+					f.requireStored(t, rotten)
+				}
+				f.requireStored(t, records[0], records[2])
+			}
+		})
+	}
 }

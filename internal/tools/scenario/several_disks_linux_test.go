@@ -23,7 +23,9 @@ import (
 const (
 	serverDiskCount = 4
 	serverClipSize  = 12 << 20
-	loadFileSize    = 200 << 10
+	// triggerSize is too large for a small pack.
+	triggerSize  = 5 << 20
+	loadFileSize = 200 << 10
 )
 
 // diskServer is peer 0 with four loop devices, each of which has one clip. Peer 1 keeps the project too.
@@ -180,8 +182,8 @@ func (s *diskServer) runFault(injectFault diskFault, index int, restarts bool) {
 	receivedBytes, stopLoad := s.getStatus().ReceivedContentBytes, s.startLoad()
 	if !restarts {
 		offline, repair = injectFault(s, index)
-		s.PutFile(1, fmt.Sprint("film/trigger", index), testutil.GenerateBytes(100+index, loadFileSize))
 	}
+	s.PutFile(1, fmt.Sprint("film/trigger", index), testutil.GenerateBytes(100+index, triggerSize))
 	failedIndex := -1
 	if s.waitForOffline(offline...); len(offline) > 0 {
 		failedIndex = index
@@ -201,7 +203,7 @@ func (s *diskServer) runFault(injectFault diskFault, index int, restarts bool) {
 	s.waitForOffline()
 	s.WaitForProject("film")
 	s.requireCopies(-1)
-	if fetchedBytes := s.getStatus().ReceivedContentBytes - receivedBytes; fetchedBytes > loadBytes+serverClipSize/4 {
+	if fetchedBytes := s.getStatus().ReceivedContentBytes - receivedBytes; fetchedBytes > loadBytes+triggerSize+serverClipSize/4 {
 		s.t.Errorf("the server has fetched %d bytes, and the load has saved %d", fetchedBytes, loadBytes)
 	}
 }

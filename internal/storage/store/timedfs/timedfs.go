@@ -188,6 +188,12 @@ func (h *handle) Close() error {
 	return nil
 }
 
+// HoldUntilOffline closes the result of acquire with the files.
+func (f *FS) HoldUntilOffline(acquire func() (io.Closer, error)) error {
+	_, err := f.openHandle(acquire)
+	return err
+}
+
 // Lock implements vfs.FS.
 func (f *FS) Lock(name string) (io.Closer, error) {
 	lock, err := f.openHandle(func() (io.Closer, error) { return f.inner.Lock(name) })
