@@ -18,6 +18,8 @@ type PendingProject struct {
 	// MissingCount and MissingBytes count the incomplete versions that the peer is fetching, up to 100,000 of them.
 	MissingCount int64 `json:"missing_count,omitempty"`
 	MissingBytes int64 `json:"missing_bytes,omitempty"`
+	// ArrivedBytes is the size of the versions that have become complete during this transfer, as far as this process has seen it.
+	ArrivedBytes int64 `json:"arrived_bytes,omitempty"`
 	// Files are the first few of them, starting with those that are being received.
 	Files []PendingFile `json:"files,omitempty"`
 }

@@ -26,6 +26,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/content/", respond(s.getContent).withQuery("claim", "ref", "depth", "size", "offset", "length", "idle_timeout", "stream")},
 		{http.MethodGet, "/v1/entries/", respondJSON(s.getEntry).withQuery("limit", "cursor", "prefix", "deleted", "wait")},
 		{http.MethodGet, "/v1/listing/", respondJSON(s.getListing).withQuery("sort", "descending", "limit", "offset", "around", "deleted")},
+		{http.MethodGet, "/v1/thumbnails/", respondJSON(s.getThumbnail)},
 		{http.MethodGet, "/v1/subtrees/", respondJSON(s.getSubtree)},
 		{http.MethodPatch, "/v1/entries/", exchangeJSON(s.updateMetadata).withPreconditions()},
 		{http.MethodPut, "/v1/directories/", respondJSON(s.createDirectory).withPreconditions()},
@@ -33,7 +34,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/trees/", respond(s.getTree).withQuery("wait", "previous", "version", "partial").withRepeatable("include")},
 		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree).withQuery("exclusive", "versions", "bundle", "partial", "evict", "copies").withBody()},
 		{http.MethodGet, "/v1/find/", streamJSON("entries", s.findEntries).
-			withQuery("name", "text", "type", "min_size", "max_size", "after", "before", "author", "limit").withRepeatable("tag", "attribute")},
+			withQuery("name", "text", "type", "min_size", "max_size", "after", "before", "author", "limit", "sort", "descending").withRepeatable("tag", "attribute")},
 
 		{http.MethodPost, "/v1/uploads", respondJSON(s.declareUpload).withBody()},
 		{http.MethodPut, "/v1/uploads/", respondJSON(s.saveUpload).withQuery("replaces").withBody()},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -49,12 +50,19 @@ func (s *Server) describeEntryWithPath(project catalog.Project, entry namespace.
 func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 	options := call.parseQuery()
 	limit := parseOption(options, "limit", parseLimit)
+	ranked := rankedMatches{
+		order: parseOption(options, "sort", parseEntryOrder), isDescending: parseOption(options, "descending", units.ParseBool),
+		limit: min(cmp.Or(limit, namespace.DefaultPageSize), namespace.MaxPageSize),
+	}
 	query, err := s.parseSearchQuery(options)
 	if err != nil {
 		return err
 	}
 	if call.operand == "" && len(s.peer.Catalog().ListSubscribedProjects()) == 0 {
 		return errcode.NotSubscribed.Errorf(`this device subscribes to no project, so there is nothing to search; see "pmesh project follow"`)
+	}
+	if options.values.Has("sort") || ranked.isDescending {
+		return s.findRankedEntries(call, query, &ranked, emit)
 	}
 	matchCount := 0
 	return s.visitScope(call, func(scope location) error {
@@ -67,6 +75,23 @@ func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 			return emit(describe(entry))
 		})
 	})
+}
+
+// findRankedEntries reads all matches before it emits any.
+func (s *Server) findRankedEntries(call *call, query namespace.Query, ranked *rankedMatches, emit func(apitype.Entry) error) error {
+	err := s.visitScope(call, func(scope location) error {
+		query.Path = scope.path
+		return s.peer.Namespace().Find(call.ctx, scope.project.ID, query, func(entry namespace.Entry) error {
+			ranked.addMatch(scope.project, entry)
+			return nil
+		})
+	})
+	for _, match := range ranked.listMatches() {
+		if err == nil {
+			err = emit(s.newRemoteDescriber(match.project)(match.entry))
+		}
+	}
+	return err
 }
 
 func (s *Server) parseSearchQuery(options *parameters) (namespace.Query, error) {

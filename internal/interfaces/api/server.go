@@ -10,6 +10,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/drive"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/thumbnail"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/upload"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
@@ -22,11 +23,12 @@ type Server struct {
 	peer    *peer.Peer
 	folders *folder.Manager
 	// bundles is the namespace as users see it, with the members of bundles.
-	bundles   *bundleview.View
-	token     string
-	uploads   *upload.Registry
-	drive     *drive.Drive
-	sequences sequenceTable
+	bundles    *bundleview.View
+	token      string
+	uploads    *upload.Registry
+	drive      *drive.Drive
+	thumbnails *thumbnail.Service
+	sequences  sequenceTable
 	// idleTimeout is that of each contentWaiter.
 	idleTimeout time.Duration
 	// prefetches has the goroutines of streamRange, which end soon after their request.
@@ -41,6 +43,7 @@ func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders 
 func newServer(node *peer.Peer, folders *folder.Manager, token string, logger *slog.Logger) *Server {
 	server := &Server{peer: node, folders: folders, gateway: newGateway(token, logger), token: token, idleTimeout: namespace.OnDemandTimeout}
 	server.bundles = bundleview.New(node.Namespace(), node.Content(), node.Retention())
+	server.thumbnails = thumbnail.New(node)
 	server.routes = server.listRoutes()
 	server.uploads = openUploads(node, logger)
 	server.drive = drive.Open(drive.Options{Peer: node, Bundles: server.bundles, FS: node.FS(), Logger: logger})

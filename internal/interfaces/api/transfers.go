@@ -48,6 +48,9 @@ func (s *Server) addPendingFiles(ctx context.Context, project catalog.Project, t
 	if s.peer.Content().CountMissing(project.ID) > 0 { // The count saves stepping over tombstones.
 		err = s.peer.Retention().ScanAwaited(project.ID, addVersion)
 	}
+	if pending.MissingCount > 0 && err == nil {
+		pending.ArrivedBytes, err = s.peer.Content().CountArrivedBytes(project.ID)
+	}
 	for root := range transfersByRoot { // These are for reads, or beyond maxCountedVersions.
 		missing, isMissing, findErr := s.peer.Content().FindIncompleteVersion(project.ID, root)
 		if err = errors.Join(err, findErr); isMissing {

@@ -186,7 +186,9 @@ func (tx *transaction) insertIncompleteRow(project *projectState, row missingRow
 		project.mayHaveDeferred.Store(true)
 	} else {
 		// The count rises before the commit, so a reader that sees the claim never finds the project complete.
-		project.missingCount.Add(1)
+		if project.missingCount.Add(1) == 1 {
+			project.arrivals.startTransfer()
+		}
 		tx.editMissingCount(project).addedCount++
 	}
 	return tx.batch.Set(row.encodeKey(project.id), codec.AppendBool(codec.AppendBool(row.Author[:], row.isCounted), row.isMove), nil)
@@ -195,6 +197,7 @@ func (tx *transaction) insertIncompleteRow(project *projectState, row missingRow
 func (tx *transaction) deleteIncompleteRow(project *projectState, row missingRow) error {
 	if !row.isDeferred {
 		tx.editMissingCount(project).removedCount++
+		project.arrivals.addBytes(row.Root.Size)
 	}
 	return tx.batch.Delete(row.encodeKey(project.id), nil)
 }

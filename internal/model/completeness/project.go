@@ -29,6 +29,7 @@ type projectState struct {
 	// reindex is nil until the project has a row in tableProject.
 	reindex      atomic.Pointer[reindexState]
 	missingCount atomic.Int64
+	arrivals     arrivalTally
 	// missingRevision rises after each transaction that changes tableMissing.
 	missingRevision atomic.Uint64
 	mayHaveDeferred atomic.Bool

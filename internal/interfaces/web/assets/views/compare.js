@@ -8,9 +8,10 @@ import { getEntryKind } from '../media.js';
 import { renderVersionPreview } from './preview.js';
 
 const maxComparedBytes = 16 * 2 ** 20;
-const maxShownLines = 2000;
+const maxShownLines = 20_000;
 
-export const isComparableText = (...entries) => entries.every((entry) => getEntryKind(entry) === 'text' && entry.size <= maxComparedBytes);
+/** The peer decides whether a file of an unknown kind is text. */
+export const isComparableText = (...entries) => entries.every((entry) => ['text', 'file'].includes(getEntryKind(entry)) && !entry.bundle && entry.size <= maxComparedBytes);
 
 /** Returns the rows of a hunk, each with a left and a right line. A removed line shares its row with an added one, or with none. */
 function pairLines(hunk) {

@@ -8,10 +8,11 @@ import { renderIcon } from '../icons.js';
 import { describeUnsentChanges } from '../messages.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
-import { findProject, state } from '../state.js';
+import { announceMutation, findProject, state } from '../state.js';
 import { showCreateDirectoryDialog } from './edit.js';
 import { renderRouteLink } from './entries.js';
 import { showAddFolderDialog } from './folders.js';
+import { chooseGrid, isGridChosen } from './grid.js';
 import { createListing } from './listing.js';
 import { createUploadButtons } from './upload-start.js';
 
@@ -19,6 +20,15 @@ function renderBreadcrumbs(path, deleted) {
   const names = path.split('/');
   const ancestors = names.slice(0, -1).map((name, index) => html.a({ href: formatRoute('files', { path: names.slice(0, index + 1).join('/'), deleted }) }, name));
   return html.nav({ class: 'breadcrumbs', 'aria-label': 'Parent folders' }, html.a({ href: formatRoute('projects') }, 'Projects'), ancestors);
+}
+
+function createLayoutButton() {
+  const toggleLayout = () => {
+    chooseGrid(!isGridChosen());
+    return announceMutation();
+  };
+  const renderButton = (isGrid) => createButton(isGrid ? 'List' : 'Thumbnails', toggleLayout, { icon: isGrid ? 'text' : 'image', class: 'quiet', 'data-key': 'layout' });
+  return createRegion({ isQuiet: true, load: isGridChosen, render: renderButton });
 }
 
 function renderDirectoryHeading(path) {
@@ -32,6 +42,7 @@ function renderDirectoryHeading(path) {
       html.a({ class: 'button quiet', href: formatRoute('search', { path }) }, renderIcon('search'), 'Search this folder'),
       html.a({ class: 'button quiet', href: formatRoute('log', { path }) }, renderIcon('restore'), 'Recent changes'),
       html.a({ class: 'button quiet', href: formatRoute('files', { path, deleted: true }) }, renderIcon('trash'), 'Deleted files'),
+      createLayoutButton(),
     ),
   ];
 }

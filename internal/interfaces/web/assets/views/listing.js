@@ -9,6 +9,7 @@ import { createRegion } from '../region.js';
 import { formatChangedRoute, formatRoute, parseRoute } from '../router.js';
 import { findProject, state } from '../state.js';
 import { parseOrder, renderDetailsLink, renderEntries, renderRouteLink } from './entries.js';
+import { isGridChosen, renderGrid } from './grid.js';
 import { Selection } from './selection.js';
 
 const pageSize = 100;
@@ -86,9 +87,13 @@ export function createListing(path, deleted) {
     // The route names the page that was found, so that it stays when the details close.
     const actualPage = String(cached.listing.offset / pageSize + 1);
     if (actualPage !== (page ?? '1')) history.replaceState(history.state, '', formatChangedRoute({ page: actualPage }));
-    return { ...cached.listing, order };
+    return { ...cached.listing, order, isGrid: !deleted && isGridChosen() };
   };
   const renderPage = (listing) => {
+    if (listing.isGrid && listing.entries.length > 0) {
+      selection.setEntries([]);
+      return [renderGrid(listing.entries), renderPager(listing)];
+    }
     if (listing.entries.length > 0) return [renderEntries(listing.entries, { order: listing.order, selection, renderAction: deleted ? createRestoreButton : renderDetailsLink }), renderPager(listing)];
     selection?.setEntries([]);
     return renderEmptyDirectory(deleted);

@@ -12,13 +12,15 @@ import { state } from '../state.js';
 const secondsPerDay = 86_400;
 // GET /v1/purges asks every subscriber, so it is repeated only after a change of the catalog, or at this age.
 const maxReportAgeMs = 300_000;
+// This age applies while a purge is finished here, and a device that answers has not finished it.
+const maxOfferAgeMs = 10_000;
 
 /** The last response of GET /v1/purges. */
 let report = { purges: [] };
 
-async function updateReport(signal) {
+async function updateReport(signal, maxAgeMs = report.purges.some(isAwaitedElsewhere) ? maxOfferAgeMs : maxReportAgeMs) {
   const key = JSON.stringify([state.status?.catalog.claim_fingerprint, state.status?.purges?.length]);
-  if (key === report.key && performance.now() - report.time < maxReportAgeMs) return;
+  if (key === report.key && performance.now() - report.time < maxAgeMs) return;
   const { purges } = await getMeshJson('/v1/purges', signal);
   report = { key, purges, time: performance.now() };
 }
@@ -27,6 +29,7 @@ const countDevices = ({ devices = [] }, states) => devices.filter((device) => de
 const countPendingDevices = (purge) => countDevices(purge, ['pending', 'waiting']);
 const countUnfinishedDevices = (purge) => countDevices(purge, ['pending', 'waiting', 'unconfirmed']);
 const isPendingHere = (purge) => ['pending', 'waiting'].includes(purge.state);
+const isAwaitedElsewhere = (purge) => purge.state !== 'canceled' && !isPendingHere(purge) && countPendingDevices(purge) > 0;
 const formatTitle = (purge) => `${purge.member} has ${purge.kind}d ${formatCount(purge.version_count, 'version')} (${formatSize(purge.byte_count)}) of “${purge.path}”.`;
 
 /** Returns the purges that are in force. The status is more recent than the report for those that are pending here. */
@@ -74,7 +77,12 @@ function confirmCancel({ id, path, title }) {
     title: 'Keep these versions?',
     content: [html.p(`${title} Keeping them cancels that on every device. Those that no other purge covers are listed again for all members.`), warning && renderNotice('warning', warning)],
     submitLabel: 'Keep on all devices',
-    submit: () => commitChange(sendJson('POST', '/v1/purges/cancel', { id }), (purge) => (warning ? [`Canceled. ${warning}`, 'warning'] : describeCancel(purge))),
+    async submit() {
+      // Asking the other devices takes time, so a purge that is pending here is canceled at once.
+      if (!state.status.purges?.some((purge) => purge.id === id)) await updateReport(undefined, 0);
+      if (!describePurges(countUnfinishedDevices).some((purge) => purge.id === id)) throw new Error('this purge has ended meanwhile, and no bytes are left to keep');
+      await commitChange(sendJson('POST', '/v1/purges/cancel', { id }), (purge) => (warning ? [`Canceled. ${warning}`, 'warning'] : describeCancel(purge)));
+    },
   });
 }
 

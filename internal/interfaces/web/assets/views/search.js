@@ -31,26 +31,28 @@ function renderForm(path, filters) {
   );
 }
 
+/** Merges the results of two requests in the order of the peer. */
 function sortEntries(entries, { sort, descending }) {
   const getValue = { name: () => 0, size: (entry) => entry.size, mtime: (entry) => Date.parse(entry.mtime) || 0 }[sort];
   const compareEntries = (left, right) => getValue(left) - getValue(right) || collator.compare(left.name, right.name) || collator.compare(left.path, right.path);
-  return entries.sort((left, right) => (descending ? -1 : 1) * compareEntries(left, right));
+  const getGroup = (entry) => (entry.type === 'directory' ? 0 : 1);
+  return entries.sort((left, right) => getGroup(left) - getGroup(right) || (descending ? -1 : 1) * compareEntries(left, right));
 }
 
 function createResults(path, { name = '', ...filters }) {
   const selection = new Selection();
   const loadResults = async (signal) => {
-    const findEntries = (field) => getJson(buildUrl('find', path, { ...filters, after: formatStartOfDay(filters.after), [field]: name, limit: maxResults + 1 }), signal);
+    const findEntries = (field) => getJson(buildUrl('find', path, { ...filters, after: formatStartOfDay(filters.after), [field]: name, ...parseOrder(), limit: maxResults + 1 }), signal);
     // A wildcard may also be a character of a tag.
     const results = await Promise.all((/[*?]/.test(name) ? ['text', 'name'] : ['text']).map(findEntries));
-    const entries = [...new Map(results.flatMap((result) => result.entries).map((entry) => [entry.path, entry])).values()];
+    const entries = sortEntries([...new Map(results.flatMap((result) => result.entries).map((entry) => [entry.path, entry])).values()], parseOrder());
     await selection.checkHiddenEntries(entries.slice(0, maxResults), entries.length > maxResults, signal);
-    return { entries: sortEntries(entries.slice(0, maxResults), parseOrder()), hasMore: entries.length > maxResults, order: parseOrder() };
+    return { entries: entries.slice(0, maxResults), hasMore: entries.length > maxResults, order: parseOrder() };
   };
   const renderResults = ({ entries, hasMore, order }) => {
     selection.setEntries(entries);
     if (entries.length === 0) return renderEmptyState('search', 'Nothing found', 'Try fewer words or fewer filters. The filter “Exact tag” needs the whole tag.');
-    const summary = hasMore ? `Showing ${maxResults} results. There are more, so narrow the search.` : formatCount(entries.length, 'result');
+    const summary = hasMore ? `Showing ${maxResults} results, the first in this order. There are more, so narrow the search.` : formatCount(entries.length, 'result');
     return [html.p({ class: 'muted', role: 'status' }, summary), renderEntries(entries, { order, selection, showsLocation: true })];
   };
   const region = createRegion({ load: loadResults, render: renderResults, intervalMs: 5000, followsRoute: true });

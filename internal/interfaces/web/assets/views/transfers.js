@@ -8,31 +8,11 @@ import { formatSentence } from '../messages.js';
 import { createRegion } from '../region.js';
 import { state } from '../state.js';
 
-const totalsKey = 'pmesh-transfer-totals';
-// After this long without a sample, a project's missing files may belong to another transfer.
-const maxTotalAgeMs = 3_600_000;
-// After this long, the same is true unless a listed file of the last sample is still missing.
-const maxSampleGapMs = 10_000;
 const rateSampleCount = 15;
+// After this many samples without content, a transfer has no estimate.
+const stallSampleCount = 5;
 
 const formatDevices = (devices) => devices.map((device) => device.name + (device.connected ? '' : ' (not connected)')).join(', ');
-
-/**
- * Adds totalBytes to each project. The peer reports only what is still missing, so the browser stores how much has
- * been missing since the transfer began. That survives a reload and a restart of the peer.
- */
-function addTotals(projects) {
-  const stored = new Map(JSON.parse(localStorage.getItem(totalsKey)));
-  const time = Date.now();
-  const samples = projects.map(({ project, files = [], missing_bytes: missingBytes = 0 }) => {
-    const [paths, last] = [files.map((file) => file.path), stored.get(project)];
-    const maxAgeMs = last?.paths?.some((path) => paths.includes(path)) ? maxTotalAgeMs : maxSampleGapMs;
-    const previous = time - last?.time < maxAgeMs ? last : { totalBytes: 0, missingBytes: 0 };
-    return [project, { time, paths, missingBytes, totalBytes: previous.totalBytes + Math.max(0, missingBytes - previous.missingBytes) }];
-  });
-  localStorage.setItem(totalsKey, JSON.stringify(samples));
-  return projects.map((project, index) => ({ ...project, totalBytes: samples[index][1].totalBytes }));
-}
 
 function renderFile(file) {
   const name = `${getBaseName(file.path)}${file.current ? '' : ' (earlier version)'}`;
@@ -45,11 +25,13 @@ function renderFile(file) {
   );
 }
 
-function renderTotal({ project, files, missing_count: missingCount, missing_bytes: missingBytes, totalBytes }) {
+function renderTotal({ project, files, missing_count: missingCount, missing_bytes: missingBytes, arrived_bytes: arrivedBytes = 0 }) {
+  const totalBytes = arrivedBytes + missingBytes;
   const remainingBytes = missingBytes - files.reduce((sum, file) => sum + file.received_bytes, 0);
   const samples = state.samples.slice(-rateSampleCount);
   const rate = samples.reduce((sum, sample) => sum + sample.receiveRate, 0) / samples.length;
-  const isArriving = rate > 0 && files.some((file) => file.active);
+  const hasNewContent = samples.at(-1)?.status.received_content_bytes > (samples.at(-stallSampleCount) ?? samples[0])?.status.received_content_bytes;
+  const isArriving = rate > 0 && hasNewContent && files.some((file) => file.active);
   return [
     html.progress({ value: totalBytes - remainingBytes, max: totalBytes, 'aria-label': `Transfer of ${project}` }),
     renderHint(`${formatSize(totalBytes - remainingBytes)} of ${formatSize(totalBytes)} · ${formatCount(missingCount, 'file')} to go`, isArriving && ` · ${formatDuration(remainingBytes / rate)} left`),
@@ -73,7 +55,7 @@ export function renderTransfers() {
     unknownText: 'The transfers are unknown while pmesh is not answering.',
     async load(signal) {
       const { pending, fetching = [] } = await getJson('/v1/pending', signal);
-      return addTotals([...pending, ...fetching]);
+      return [...pending, ...fetching];
     },
     render: (projects) => (projects.length === 0 ? renderNotice('success', 'This device is up to date. Nothing is waiting to arrive.') : projects.map(renderProject)),
   });
