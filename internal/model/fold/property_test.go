@@ -65,10 +65,10 @@ func generateMerges(random *rand.Rand, permanodes []blob.Ref, claims []*claim.Cl
 		}
 	}
 	for _, permanode := range permanodes {
-		for index := 2; index <= len(versions[permanode]); index += random.IntN(2) {
+		for index := 1; index <= len(versions[permanode]); index += random.IntN(2) {
 			inputs := slices.Clone(versions[permanode][max(0, index-4):index])
 			random.Shuffle(len(inputs), reflect.Swapper(inputs))
-			inputs = inputs[:2+random.IntN(len(inputs)-1)]
+			inputs = inputs[:1+random.IntN(len(inputs))]
 			operation := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: encodeContent(random.IntN(5)), Rank: &inputs[0].Rank}
 			for _, input := range inputs {
 				if operation.Repeats = append(operation.Repeats, input.Claim); input.Rank.Compare(*operation.Rank) > 0 && random.IntN(10) > 0 {
