@@ -6,6 +6,7 @@ import (
 	"archive/tar"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,4 +113,24 @@ func TestUploadLinksADatabaseAndItsLogAcrossRequests(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, apitype.VerdictChanged, verdict.State)
 	}
+}
+
+func TestRepeatedUploadReplacesAnImageOnlyIfItHasALog(t *testing.T) {
+	server := startPeer(t)
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	uploadFiles := func(namesAndContents ...string) error {
+		declaration := apitype.UploadDeclaration{Path: "film/card", Source: "card", CopyCount: 1}
+		for file := range slices.Chunk(namesAndContents, 2) {
+			declaration.Files = append(declaration.Files, apitype.DeclaredFile{Path: file[0], Size: int64(len(file[1]))})
+		}
+		declared, err := server.DeclareUpload(t.Context(), declaration)
+		testutil.RequireNoError(t, err)
+		_, err = server.SendUpload(t.Context(), declared.ID, apitest.CreateArchive(t, namesAndContents...))
+		testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(server.ReadFile("film/card/takes.db"))))
+		return err
+	}
+	for range 2 {
+		testutil.RequireNoError(t, uploadFiles("takes.db", database, "takes.db-wal", log))
+	}
+	testutil.RequireErrorText(t, "different content", uploadFiles("takes.db", database))
 }

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
@@ -59,4 +60,13 @@ func (s *saver) applySidecarsAt(ctx context.Context, path string) error {
 
 func (f savedFile) getContent() claim.FileContent {
 	return claim.FileContent{Permanode: f.Permanode, Ref: f.Ref}
+}
+
+// hasDeclaredLog reports whether the upload has a file that may be a log or a journal of Files[index].
+func (d *declaration) hasDeclaredLog(index int) bool {
+	database := d.Files[index]
+	return sqlitefile.IsDatabaseSize(database.Size) && slices.ContainsFunc([]string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal}, func(suffix string) bool {
+		logIndex, isDeclared := d.findFile(database.Path + suffix)
+		return isDeclared && d.Files[logIndex].Size > 0
+	})
 }

@@ -100,7 +100,7 @@ func (s *saver) addFile(ctx context.Context, index int, storeContent func(*names
 			return err
 		}
 	}
-	file := namespace.BoundFile{Replaces: cmp.Or(s.replaces, s.upload.Files[index].Replaces)}
+	file := namespace.BoundFile{Replaces: cmp.Or(s.replaces, s.upload.Files[index].Replaces), HasSidecars: s.upload.hasDeclaredLog(index)}
 	file.Directory, file.Name = s.upload.getLocation(index)
 	if file.Content, err = storeContent(s.batch); err != nil {
 		return err

@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -10,9 +12,19 @@ import (
 
 func TestDownloadedDatabaseHasTheCommitsOfItsStoredLog(t *testing.T) {
 	server := startPeers(t, 1)[0]
-	database, log := sqlitetest.GenerateLoggedDatabase(t)
-	server.ImportFiles("film", "takes.db", database, "takes.db-wal", log)
-	page := openPage(t, server, "film", "takes.db", "Download")
+	source := filepath.Join(t.TempDir(), "takes.db")
+	sqlitetest.CreateLoggedDatabase(t, source)
+	page := openPage(t, server, "film")
+	page.waitForText("#view", "Upload files")
+	page.dropFiles(source, source+"-wal", source+"-shm")
+	testutil.WaitUntil(t, func() error {
+		if history, err := server.ListHistory(t.Context(), "film/takes.db"); len(history) != 2 {
+			return errors.Join(errors.New("the image has not replaced the database"), err)
+		}
+		return nil
+	})
+	page.waitForEntries("takes.db")
+	page.activateControls("takes.db", "Download")
 	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(page.takeDownload(".db"))))
 }
 

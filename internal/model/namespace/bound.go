@@ -25,6 +25,8 @@ type BoundFile struct {
 	Content   claim.Content
 	// Replaces is the ref of the only different content that the put may replace.
 	Replaces blob.Ref
+	// HasSidecars marks a database that is saved with its sidecar files. It may replace an image that was made from equal bytes.
+	HasSidecars bool
 }
 
 // OccupiedError refuses a BoundFile whose path has different content. Its class is errcode.Conflict.
@@ -150,7 +152,8 @@ func (p *plan) putBoundFile(path string, file BoundFile) (outcome, error) {
 	}
 	if current != nil {
 		listed := current.head.Content()
-		if listed.Root.Ref != file.Replaces && (listed.Root != file.Content.Root || listed.IsSymlink != file.Content.IsSymlink) {
+		isOwnImage := file.HasSidecars && isImageSource(file.Content, &current.head)
+		if listed.Root.Ref != file.Replaces && !isOwnImage && (listed.Root != file.Content.Root || listed.IsSymlink != file.Content.IsSymlink) {
 			return outcome{}, &OccupiedError{Path: path, Ref: listed.Root.Ref}
 		}
 		// While catching up, a claim that has not arrived yet may have superseded the listed version.

@@ -81,7 +81,7 @@ func (r *resolver) findPrevious(owners []fold.Child, selected *revision) *revisi
 	permanode := selected.owner.Permanode
 	keptInputs := r.listKeptInputs(permanode, &selected.Head)
 	differs := func(head *fold.Head) bool {
-		return hasValue(head) && getContentID(head) != getContentID(&selected.Head) && !slices.Contains(keptInputs, head.Claim) && !isImageSource(head, &selected.Head)
+		return hasValue(head) && getContentID(head) != getContentID(&selected.Head) && !slices.Contains(keptInputs, head.Claim) && !isImageSource(head.Content(), &selected.Head)
 	}
 	operations := r.view.ListOperations(permanode, claim.KeyContent)
 	var replaced []fold.Head

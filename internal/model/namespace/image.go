@@ -158,8 +158,8 @@ func (p *plan) replaceByImage(files DatabaseFiles, suffixes []string, image clai
 }
 
 // isImageSource reports whether image was made from version, which lacks its log and is therefore no previous state of the file.
-func isImageSource(version, image *fold.Head) bool {
-	return slices.ContainsFunc(claim.ListImageSources(image.Value), func(source claim.FileContent) bool { return source.Ref == version.Content().Root.Ref })
+func isImageSource(version claim.Content, image *fold.Head) bool {
+	return slices.ContainsFunc(claim.ListImageSources(image.Value), func(source claim.FileContent) bool { return source.Ref == version.Root.Ref })
 }
 
 // ListAppliedSidecars returns the versions of other files that were applied to the selected versions of f as a log or a journal.

@@ -165,7 +165,7 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 		}
 		selected = r.findNewest(files, func(head *fold.Head) bool {
 			return hasValue(head) && (current == nil || getContentID(head) != getContentID(&current.head)) && !slices.Contains(keptInputs, head.Claim) &&
-				(current == nil || !isImageSource(head, &current.head))
+				(current == nil || !isImageSource(head.Content(), &current.head))
 		})
 	}
 	switch {
