@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
@@ -49,6 +50,46 @@ func decodeBlockHeader(data *[blockHeaderSize]byte) blockHeader {
 			Slack:         decodeSlack(data[20:]),
 		},
 	}
+}
+
+// The bits of the first byte of a frameBlockAck.
+const (
+	ackBulkBit = 1 << iota
+	ackSaturatedBit
+	ackFullBit
+	ackRateUnit = 1 << 10
+)
+
+func encodeBlockAck(class Class, ack uplink.Ack) []byte {
+	status := ack.Downlink
+	getBit := func(isSet bool, bit byte) byte {
+		if isSet {
+			return bit
+		}
+		return 0
+	}
+	payload := append(make([]byte, 0, 32), getBit(class == ClassBulk, ackBulkBit)|getBit(status.IsSaturated, ackSaturatedBit)|getBit(status.IsFull, ackFullBit))
+	for _, value := range [...]int64{
+		ack.BlockCount, ack.Clock.Microseconds(), ack.HoldTime.Microseconds(),
+		int64(status.SourceCount), status.Rate / ackRateUnit, status.RecentRate / ackRateUnit, status.PauseDelay.Microseconds(),
+	} {
+		payload = binary.AppendUvarint(payload, uint64(value))
+	}
+	return payload
+}
+
+func decodeBlockAck(payload []byte) (class Class, ack uplink.Ack, err error) {
+	decoder := codec.NewDecoder(payload)
+	bits, class := decoder.ReadUint8(), ClassEdit
+	if bits&ackBulkBit != 0 {
+		class = ClassBulk
+	}
+	ack = uplink.Ack{BlockCount: decoder.ReadBounded(1 << 50), Clock: readMicroseconds(decoder), HoldTime: readMicroseconds(decoder)}
+	ack.Downlink = uplink.DownlinkStatus{
+		SourceCount: int(decoder.ReadBounded(1 << 20)), Rate: decoder.ReadBounded(1<<32) * ackRateUnit, RecentRate: decoder.ReadBounded(1<<32) * ackRateUnit,
+		PauseDelay: readMicroseconds(decoder), IsSaturated: bits&ackSaturatedBit != 0, IsFull: bits&ackFullBit != 0,
+	}
+	return class, ack, decoder.Finish()
 }
 
 func appendSlack(buffer []byte, slack time.Duration) []byte {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"sync"
@@ -176,32 +175,13 @@ func (r *contentReceiver) appendAck(frames []frame) []frame {
 		return frames
 	}
 	r.ackedCount = r.blockCount
-	payload := []byte{byte(r.class)}
-	for _, value := range []int64{
-		r.blockCount, time.Since(r.link.openTime).Microseconds(), time.Since(r.blockTime).Microseconds(), int64(r.downlinkStatus.SourceCount), r.downlinkStatus.Rate >> 10, r.downlinkStatus.PauseDelay.Milliseconds(),
-	} {
-		payload = binary.AppendUvarint(payload, uint64(value))
-	}
-	return append(frames, frame{kind: frameBlockAck, payload: codec.AppendBool(codec.AppendBool(payload, r.downlinkStatus.IsSaturated), r.downlinkStatus.IsFull)})
+	ack := uplink.Ack{BlockCount: r.blockCount, Clock: time.Since(r.link.openTime), HoldTime: time.Since(r.blockTime), Downlink: r.downlinkStatus}
+	return append(frames, frame{kind: frameBlockAck, payload: encodeBlockAck(r.class, ack)})
 }
 
 func (l *Link) handleBlockAck(payload []byte) error {
-	const maxValue = 1 << 50
-	decoder := codec.NewDecoder(payload)
-	class := Class(decoder.ReadBounded(int64(ClassBulk)))
-	if class == ClassControl {
-		decoder.Fail("acknowledgment of blocks in the control class")
-	}
-	ack := uplink.Ack{
-		BlockCount: decoder.ReadBounded(maxValue),
-		Clock:      time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
-		HoldTime:   time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
-		Downlink: uplink.DownlinkStatus{
-			SourceCount: int(decoder.ReadBounded(1 << 20)), Rate: decoder.ReadBounded(1<<32) << 10,
-			PauseDelay: time.Duration(decoder.ReadBounded(1<<32)) * time.Millisecond, IsSaturated: decoder.ReadBool(), IsFull: decoder.ReadBool(),
-		},
-	}
-	if err := decoder.Finish(); err != nil {
+	class, ack, err := decodeBlockAck(payload)
+	if err != nil {
 		return err
 	}
 	socket := l.socket

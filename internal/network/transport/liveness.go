@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
 // Timeouts are counted in sweeps that ran on time, not in elapsed time. A process that was paused
@@ -15,21 +17,29 @@ const (
 	silentSweepLimit = 3
 	// A link whose round trips are long, because its queues are, gets up to this many more sweeps.
 	maxExtraSilentSweeps = 27
-	unneededSweepLimit   = 10
-	idleSweepCount       = 30
-	probeSweepCount      = 25
+	// A link that answers, but takes no block for blockedSweepLimit sweeps, closes. Its messages hold memory that all links share.
+	blockedSweepLimit  = 60
+	unneededSweepLimit = 10
+	idleSweepCount     = 30
+	probeSweepCount    = 25
 
 	// partialFrameSize is more than the acknowledgments and probes of an idle link in one sweep.
 	partialFrameSize = 1024
 )
 
-var errUnneeded = errors.New("neither side needs the link")
+var (
+	errUnneeded = errors.New("neither side needs the link")
+	errBlocked  = errors.New("the remote device has taken no content")
+)
 
 type livenessState struct {
 	receivedBytes      int64
 	silentSweepCount   int
 	unneededSweepCount int
 	backlog            backlogSample
+	// For each class of content, blockedSweepCounts counts the sweeps since ackedBlockCounts changed.
+	ackedBlockCounts   [classCount]int64
+	blockedSweepCounts [classCount]int
 }
 
 // checkLiveness sends delayed acknowledgments and probes, and closes a dead or unneeded link. It
@@ -66,8 +76,10 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) (isWaiting bool) {
 	isControlWaiting := l.control.isUnacknowledged()
 	edits, bulk := l.contentSenders[ClassEdit].queue.GetStatus(), l.contentSenders[ClassBulk].queue.GetStatus()
+	l.checkBlocks(ClassEdit, edits, interval, isOnTime)
+	l.checkBlocks(ClassBulk, bulk, interval, isOnTime)
 	l.mutex.Lock()
-	isWaiting = isControlWaiting || edits.IsUnacknowledged || bulk.IsUnacknowledged || !l.pingTime.IsZero()
+	isWaiting = isControlWaiting || edits.IsWaiting || bulk.IsWaiting || !l.pingTime.IsZero()
 	l.mutex.Unlock()
 	switch {
 	case !isWaiting:
@@ -82,6 +94,18 @@ func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) 
 		l.Close(fmt.Errorf("%w for %s", errNoResponse, time.Duration(limit)*interval))
 	}
 	return isWaiting
+}
+
+func (l *Link) checkBlocks(class Class, status uplink.Status, interval time.Duration, isOnTime bool) {
+	state := &l.liveness
+	if !status.IsWaiting || status.AckedBlockCount != state.ackedBlockCounts[class] {
+		state.ackedBlockCounts[class], state.blockedSweepCounts[class] = status.AckedBlockCount, 0
+	} else if isOnTime {
+		state.blockedSweepCounts[class]++
+	}
+	if state.blockedSweepCounts[class] > blockedSweepLimit {
+		l.Close(fmt.Errorf("%w for %s", errBlocked, blockedSweepLimit*interval))
+	}
 }
 
 // checkNeed reports whether the link is unneeded, and closes it after too long.

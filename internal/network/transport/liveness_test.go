@@ -113,6 +113,27 @@ func TestBlockedSessionIsNotSilence(t *testing.T) {
 	testutil.RequireNoError(t, link.Err())
 }
 
+func TestLinkThatTakesNoContentClosesAndReleasesItsMessages(t *testing.T) {
+	a, b := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps)
+	link := a.connectTo(t, b)
+	requireDelivery(t, link, b)
+	for range 2 * cap(b.messages) {
+		link.Send(ClassEdit, []byte{1})
+	}
+	done := make(chan struct{})
+	link.SendContent(make([]byte, MaxMessageSize), Priority{Class: ClassEdit}, func() { close(done) })
+	waitUntil(t, "the session to block", func() bool {
+		return link.contentSenders[ClassEdit].queue.GetStatus().AckedBlockCount > int64(cap(b.messages))
+	})
+	for range blockedSweepLimit {
+		sweepAndWaitForAck(t, a, link, b)
+	}
+	testutil.RequireNoError(t, link.Err())
+	a.runSweeps(2)
+	testutil.RequireIdentical(t, "closed as blocked", true, errors.Is(link.Err(), errBlocked))
+	<-done
+}
+
 func TestLinkClosesOnceNeitherSideNeedsIt(t *testing.T) {
 	a, b := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps)
 	link := a.connectTo(t, b)

@@ -17,13 +17,19 @@ func TestReportIsAcceptedOnceOnAnyLink(t *testing.T) {
 	testutil.RequireIdentical(t, "second copy", false, flood.forwardReport(7, nil, nil))
 }
 
-func TestReportAndBlockHeaderSurviveEncoding(t *testing.T) {
+func TestReportsAndBlockHeadersSurviveEncoding(t *testing.T) {
 	const millisecond = time.Millisecond
 	report := uplink.Report{Pause: uplink.Pause{Duration: 30 * millisecond, Slack: -time.Second}, Size: 70_000, Age: 90 * millisecond, QueueDelay: 4 * millisecond}
 	testutil.RequireIdentical(t, "report", report, readReport(codec.NewDecoder(appendReport(nil, report))))
 	progress := uplink.Progress{Size: 3, SendClock: 1000 * time.Hour, UplinkDelay: 9 * millisecond, RemainingSize: 5 << 10, Slack: -20 * millisecond}
 	block := uplink.Block{Kind: uplink.BlockData, Message: &uplink.Message{ID: 8, Data: make([]byte, 10)}, Data: make([]byte, 3), Progress: progress}
 	expected := blockHeader{kind: uplink.BlockData, id: 8, messageSize: 10, Progress: progress}
+	status := uplink.DownlinkStatus{SourceCount: 2, Rate: 3 << 20, RecentRate: 1 << 20, IsFull: true, PauseDelay: 75 * millisecond}
+	ack := uplink.Ack{BlockCount: 5, Clock: time.Hour, HoldTime: millisecond, Downlink: status}
+	class, decoded, err := decodeBlockAck(encodeBlockAck(ClassBulk, ack))
+	testutil.RequireNoError(t, err)
+	testutil.RequireIdentical(t, "class", ClassBulk, class)
+	testutil.RequireIdentical(t, "acknowledgment", ack, decoded)
 	testutil.RequireIdentical(t, "header", expected, decodeBlockHeader((*[blockHeaderSize]byte)(appendBlockHeader(nil, block))))
 }
 

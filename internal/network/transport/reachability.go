@@ -29,8 +29,7 @@ const (
 	inconclusiveTestLifetime = 3 * time.Minute
 
 	publishedRelayCount = 2
-	relayCandidateCount = 3
-	// candidateDelay is the lead of the published relays over new ones, which need a new record.
+	// candidateDelay is the lead of the published relays over new ones, which need a new record, and of fast ones over the rest.
 	candidateDelay  = 500 * time.Millisecond
 	minRelayBackoff = time.Second
 	maxRelayBackoff = time.Minute
@@ -47,9 +46,11 @@ type reachability struct {
 	isTestNeeded atomic.Bool
 
 	// The remaining fields belong to the goroutine of run.
-	relayLinks   []*Link
-	testTime     time.Time
-	testLifetime time.Duration
+	relayLinks     []*Link
+	testTime       time.Time
+	testLifetime   time.Duration
+	rateCheckTime  time.Time
+	rateCheckDelay time.Duration
 }
 
 // requestTest repeats the dial-back, after a change of the network or the port mapping.
@@ -62,6 +63,9 @@ func (r *reachability) run() {
 	for delay, backoff := time.Duration(0), minRelayBackoff; waitForSignalOrDelay(r.transport.ctx, r.signal, delay) == nil; {
 		if r.updateRelays() {
 			delay, backoff = time.Until(r.testTime.Add(r.testLifetime)), minRelayBackoff
+			if len(r.relayLinks) > 0 {
+				delay = min(delay, time.Until(r.rateCheckTime))
+			}
 		} else {
 			delay, backoff = backoff, min(2*backoff, maxRelayBackoff)
 		}
@@ -86,6 +90,7 @@ func (r *reachability) updateRelays() (isComplete bool) {
 	if r.testTime.IsZero() && len(r.relayLinks) > 0 {
 		r.testReachability()
 	}
+	r.replaceSlowRelays()
 	return r.isReachable.Load() || (len(r.relayLinks) == publishedRelayCount && !r.testTime.IsZero())
 }
 
@@ -100,13 +105,17 @@ func (r *reachability) addRelay() bool {
 	t := r.transport
 	var attempts []attempt[*Link]
 	var delay time.Duration
-	for _, candidates := range [][]claim.DeviceID{t.location.getPublished().Relays, r.chooseCandidates()} {
+	groups := [][]claim.DeviceID{t.location.getPublished().Relays}
+	if fastRate := r.findFastRelayRate(); fastRate > 0 {
+		groups = append(groups, r.chooseCandidates(fastRate))
+	}
+	for _, candidates := range append(groups, r.chooseCandidates(0)) {
 		startDelay := delay
 		for _, device := range candidates {
 			if !r.isEligible(device) {
 				continue
 			}
-			delay = candidateDelay
+			delay = startDelay + candidateDelay
 			attempts = append(attempts, func(ctx context.Context) (*Link, error) {
 				if err := timing.Sleep(ctx, startDelay); err != nil {
 					return nil, err
@@ -123,7 +132,7 @@ func (r *reachability) addRelay() bool {
 		return false
 	}
 	link.setFlag(flagRelay, true)
-	r.relayLinks = append(r.relayLinks, link)
+	r.relayLinks, r.rateCheckTime, r.rateCheckDelay = append(r.relayLinks, link), time.Now().Add(minRelayCheckDelay), minRelayCheckDelay
 	return true
 }
 
@@ -133,7 +142,7 @@ func (r *reachability) listFallbackAttempts() (attempts []attempt[*Link]) {
 	var candidates []claim.DeviceID
 	// Most public IPv6 addresses are behind a firewall, so IPv4 has a sample of its own.
 	for _, isPublic := range []func(netip.AddrPort) bool{isPublicIPv4, isPublicAddress} {
-		candidates = append(candidates, r.sampleDevices(func(location addressbook.Location) bool {
+		candidates = append(candidates, r.sampleDevices(0, func(location addressbook.Location) bool {
 			return len(location.Relays) > 0 && hasPublicAddress(location, isPublic)
 		})...)
 	}
@@ -160,36 +169,6 @@ func (r *reachability) listFallbackAttempts() (attempts []attempt[*Link]) {
 func (r *reachability) isEligible(device claim.DeviceID) bool {
 	isInUse := slices.ContainsFunc(r.relayLinks, func(link *Link) bool { return link.remote == device })
 	return !isInUse && r.transport.options.Authenticator.IsMember(device)
-}
-
-// chooseCandidates returns random members that need no relay themselves: neighbors that this device
-// reached at a published address outside the LAN, and other devices with a public address.
-func (r *reachability) chooseCandidates() (candidates []claim.DeviceID) {
-	t := r.transport
-	for _, link := range t.ListLinks() {
-		location := t.book.Lookup(link.remote)
-		isAtPublishedAddress := slices.Contains(location.Addresses, link.RemoteAddress()) || (link.isOutbound && hasPublicEndpoint(location))
-		if link.path == apitype.PathDirect && len(location.Relays) == 0 && isAtPublishedAddress && r.isEligible(link.remote) {
-			candidates = append(candidates, link.remote)
-		}
-	}
-	if len(candidates) > 0 {
-		return shuffleDevices(candidates)[:1]
-	}
-	return r.sampleDevices(isPublicLocation)
-}
-
-// sampleDevices returns up to relayCandidateCount random eligible devices whose location isMatch accepts.
-func (r *reachability) sampleDevices(isMatch func(addressbook.Location) bool) (candidates []claim.DeviceID) {
-	for _, device := range shuffleDevices(r.transport.ListKnownDevices()) {
-		if !r.isEligible(device) || !r.transport.book.MatchLocation(device, isMatch) {
-			continue
-		}
-		if candidates = append(candidates, device); len(candidates) == relayCandidateCount {
-			break
-		}
-	}
-	return candidates
 }
 
 func isPublicLocation(location addressbook.Location) bool {

@@ -101,7 +101,11 @@ func (t *Transport) chooseSearchCandidates(device claim.DeviceID, excluded []cla
 		backoff := min(max(2*entry.search.backoff, minSearchBackoff), maxSearchBackoff)
 		entry.search.nextTime, entry.search.backoff = now.Add(backoff), backoff
 	})
-	return shuffleDevices(candidates)[:min(len(candidates), searchWidth)]
+	isFast := func(candidate claim.DeviceID) bool { return t.GetProfile(candidate).UploadRate >= sufficientRelayRate }
+	if index := slices.IndexFunc(shuffleDevices(candidates), isFast); index > 0 { // The other one stays random, since it may be the only one that works.
+		candidates[0], candidates[index] = candidates[index], candidates[0]
+	}
+	return candidates[:min(len(candidates), searchWidth)]
 }
 
 // resetAbsence takes device, or all devices for the zero id, out of the shared budget of searches.

@@ -67,6 +67,8 @@ type DownlinkStatus struct {
 	// downlink's limit, and IsFull while the household's traffic is near it.
 	Rate                int64
 	IsSaturated, IsFull bool
+	// RecentRate is that traffic, in bytes per second.
+	RecentRate int64
 	// PauseDelay is the time until a pause has silenced the other traffic, or 0 if there is none.
 	PauseDelay time.Duration
 }
@@ -109,6 +111,7 @@ func (s *Source) HandleBlock(class Class, progress Progress) (status DownlinkSta
 	}
 	meter := &d.household.meter
 	status.Rate, status.IsSaturated, status.IsFull = int64(meter.getRate()), meter.getCapacity() > 0, meter.isFull(now)
+	status.RecentRate = int64(meter.getRecentRate(now))
 	return status
 }
 

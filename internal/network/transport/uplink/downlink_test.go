@@ -39,6 +39,7 @@ func TestEditPausesLowerRanksForItsOwnTimeOnTheDownlink(t *testing.T) {
 		downlink := NewDownlink(func(report Report) { lanPauseSum += report.Pause.Duration })
 		bulk, document, smallerEdit, edit := addRecordingSource(downlink), addRecordingSource(downlink), addRecordingSource(downlink), addRecordingSource(downlink)
 		status := bulk.receiveBlocks(ClassBulk, 2_000_000, 0)
+		status.RecentRate = 0
 		testutil.RequireIdentical(t, "status", DownlinkStatus{SourceCount: 1, Rate: testRate, IsSaturated: true, IsFull: true}, status)
 
 		document.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Minute})

@@ -8,7 +8,7 @@ import (
 const (
 	// An epoch lasts for jitterEpochRoundCount round trips, and at least for minJitterEpochDuration.
 	minJitterEpochDuration, jitterEpochRoundCount = 400 * time.Millisecond, 3
-	maxJitterSampleCount                          = 256
+	minJitterSampleCount, maxJitterSampleCount    = 4, 256
 	// maxJitter bounds the allowance. A longer delay is left to window.compete.
 	maxJitter = 150 * time.Millisecond
 	// A trial succeeds if the rate rises by minTrialGain within trialEpochCount epochs.
@@ -32,23 +32,27 @@ type jitterEstimator struct {
 	suspectedDelay time.Duration
 	suspectedRate  float64
 	// remainingEpochCount is positive during a trial, which began with the three base values, whose rates are in bytes per second.
-	remainingEpochCount      int
-	baseRate, baseUplinkRate float64
-	baseAllowance            time.Duration
-	verdictEnd               time.Time
-	verdictDuration          time.Duration
-	wasConfirmed             bool
+	remainingEpochCount int
+	baseRate            float64
+	baseRates           householdRates
+	baseAllowance       time.Duration
+	verdictEnd          time.Time
+	verdictDuration     time.Duration
+	wasConfirmed        bool
 }
 
 // jitterSample is an acknowledgment of bulk data, whose delay includes the allowance.
 type jitterSample struct {
 	delaySample
 	target time.Duration
-	// isWindowLimited is set if a window has held the link back although neither household's link is full.
+	// isWindowLimited is set if a window has held the link back although neither household's link is full, and
+	// no edit has paused it.
 	isWindowLimited bool
-	// uplinkRate is the recent one of the sender's household, in bytes per second.
-	uplinkRate float64
+	rates           householdRates
 }
+
+// householdRates are the recent ones of the two ends of a link, in bytes per second.
+type householdRates struct{ uplink, downlink float64 }
 
 func (e *jitterEstimator) addSample(sample jitterSample) (startsTrial bool) {
 	if e.epochStart.IsZero() {
@@ -59,35 +63,38 @@ func (e *jitterEstimator) addSample(sample jitterSample) (startsTrial bool) {
 	if e.ackedSize += int(sample.ackedSize); len(e.delays) < maxJitterSampleCount {
 		e.delays = append(e.delays, sample.queueDelay)
 	}
-	if e.hasOtherLimit = e.hasOtherLimit || !sample.isWindowLimited; duration < epochDuration {
+	if e.hasOtherLimit = e.hasOtherLimit || !sample.isWindowLimited; duration < epochDuration || len(e.delays) < minJitterSampleCount {
 		return false
 	}
 	slices.Sort(e.delays)
 	rate, highDelay := float64(e.ackedSize)/duration.Seconds(), e.delays[len(e.delays)*9/10]
 	isHeldBack := !e.hasOtherLimit && e.delays[len(e.delays)*3/4] > sample.target+e.allowance && highDelay < maxJitter
+	// Jitter delays most blocks, unlike a burst of other traffic.
+	isHeldBack = isHeldBack && e.delays[len(e.delays)/3] > highDelay/4
 	e.epochStart, e.delays, e.ackedSize, e.hasOtherLimit = sample.now, e.delays[:0], 0, false
 
 	previousDelay, previousRate := e.suspectedDelay, e.suspectedRate
 	e.suspectedDelay, e.suspectedRate = 0, 0
 	switch {
 	case e.remainingEpochCount > 0:
-		e.advanceTrial(rate, sample.uplinkRate, sample.now)
+		e.advanceTrial(rate, sample.rates, sample.now)
 	case e.allowance > 0 && sample.now.After(e.verdictEnd):
 		e.allowance = 0
 	case !isHeldBack || (!e.wasConfirmed && sample.now.Before(e.verdictEnd)):
 	case previousDelay == 0:
 		e.suspectedDelay, e.suspectedRate = highDelay, rate
 	default:
-		e.baseAllowance, e.baseRate, e.baseUplinkRate = e.allowance, max(rate, previousRate), sample.uplinkRate
+		e.baseAllowance, e.baseRate, e.baseRates = e.allowance, max(rate, previousRate), sample.rates
 		e.allowance, e.remainingEpochCount = min(highDelay, previousDelay), trialEpochCount
 		return true
 	}
 	return false
 }
 
-func (e *jitterEstimator) advanceTrial(rate, uplinkRate float64, now time.Time) {
-	// What a link takes from the others on its uplink is no gain.
-	isConfirmed := rate >= minTrialGain*e.baseRate && uplinkRate-e.baseUplinkRate >= (rate-e.baseRate)/2
+func (e *jitterEstimator) advanceTrial(rate float64, rates householdRates, now time.Time) {
+	// What a link takes from the others of either household is no gain.
+	householdGain := min(rates.uplink-e.baseRates.uplink, rates.downlink-e.baseRates.downlink)
+	isConfirmed := rate >= minTrialGain*e.baseRate && householdGain >= (rate-e.baseRate)/2
 	if e.remainingEpochCount--; !isConfirmed && e.remainingEpochCount > 0 {
 		return
 	}

@@ -323,8 +323,9 @@ func (q *Queue) getPeakRoundTrip(now time.Time) time.Duration {
 // Status is a snapshot of a Queue.
 type Status struct {
 	QueuedBytes int
-	// IsUnacknowledged is set while a released block has no acknowledgment.
-	IsUnacknowledged bool
+	// IsWaiting is set while a released block has no acknowledgment, or a message waits for Start.
+	IsWaiting       bool
+	AckedBlockCount int64
 	// PauseEnd is when the receiver's last pause of bulk data ends or ended.
 	PauseEnd time.Time
 	// HasYielded is set once a delay has shrunk the window.
@@ -343,8 +344,8 @@ func (q *Queue) GetStatus() Status {
 	defer q.scheduler.mutex.Unlock()
 	now := time.Now()
 	return Status{
-		QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PauseEnd: q.link.pauses.bulkEnd, IsLossy: q.isLossy(now),
-		HasYielded:   !q.window.decreaseTime.IsZero(),
+		QueuedBytes: q.queuedBytes, IsWaiting: len(q.sent) > 0 || (!q.isStarted && len(q.messages) > 0), AckedBlockCount: q.ackedCount,
+		PauseEnd: q.link.pauses.bulkEnd, IsLossy: q.isLossy(now), HasYielded: !q.window.decreaseTime.IsZero(),
 		PathCapacity: q.getPathCapacity(), PeakRoundTrip: q.getPeakRoundTrip(now),
 	}
 }

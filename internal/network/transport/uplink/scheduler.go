@@ -50,10 +50,10 @@ type Scheduler struct {
 	windows      [ClassCount]window
 	household    householdLink
 	// leastDelay is that of the links at delayTime. isDelayOfUplink is set if they lead to several households.
-	leastDelay      time.Duration
-	delayTime       time.Time
-	isDelayOfUplink bool
-	editPacer       pacer
+	leastDelay           time.Duration
+	delayTime            time.Time
+	isDelayOfUplink      bool
+	editPacer, bulkPacer pacer
 	// pauses has those for the edits that leave the household.
 	pauses pauseClock
 	// resumeTime is when limiter allows the next block, and wakeTime when timer fires.
@@ -127,7 +127,7 @@ func (s *Scheduler) getResumeTime(q *Queue, message *Message) time.Time {
 	if q.class == ClassEdit {
 		return getLaterTime(pauseEnd, s.editPacer.nextTime)
 	}
-	return pauseEnd
+	return getLaterTime(pauseEnd, s.bulkPacer.nextTime)
 }
 
 // chargeEditLocked takes a block that q has released on the uplink.
@@ -182,6 +182,8 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		if load[ClassBulk] += float64(size) * q.getWeight(); class == ClassEdit {
 			load[ClassEdit] += float64(size) * q.getWeight()
 			s.chargeEditLocked(q, progress, now)
+		} else if !message.isPadding() && q.window.competeEnd.IsZero() {
+			s.bulkPacer.addUplinkBlock(size, s.household.meter.getCapacity(), s.getUplinkDelay(now), now)
 		}
 		if stallTime.IsZero() {
 			stallTime = q.getStallTime()
@@ -268,12 +270,12 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int, now time.Time) {
 	sample := delaySample{
 		now: now, sendTime: last.sendTime, queueDelay: max(q.networkDelay, q.queueDelay-maxRecoveryDelay), baseRoundTrip: q.delays.minRoundTrip,
-		ackedSize: float64(ackedBytes), shareCount: 1,
+		ackedSize: float64(ackedBytes), shareCount: 1, isPathFull: q.link.downlink.IsFull || s.household.meter.isFull(now),
 		canDecrease: float64(q.inFlight) > max(q.window.minSize, float64(q.link.bulk.inFlight)/2),
 	}
 	if q.class == ClassBulk && q.path.IsShared {
 		sample.shareCount, sample.pathRate, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked(), 1), q.getPathRate(), true
-		sample.isPaused = q.link.pauses.bulkEnd.After(last.sendTime)
+		sample.isPaused = getLaterTime(q.link.pauses.bulkEnd, s.pauses.bulkEnd).After(last.sendTime)
 		s.measureJitterLocked(q, sample)
 		// While the uplink's window is the limit, its queue must not shrink this one, or the first transfer could not use all of it.
 		if uplink := &s.windows[ClassBulk]; uplink.limitTime.After(last.sendTime) {
@@ -304,8 +306,9 @@ func (s *Scheduler) measureJitterLocked(q *Queue, sample delaySample) {
 	sample.queueDelay -= min(s.getUplinkDelay(sample.now), s.windows[ClassBulk].getTarget(sample))
 	isLimited := getLaterTime(q.window.limitTime, s.windows[ClassBulk].limitTime).After(sample.sendTime.Add(-sample.baseRoundTrip))
 	startsTrial := q.link.jitter.addSample(jitterSample{
-		delaySample: sample, target: q.window.getTarget(sample), uplinkRate: meter.getRecentRate(sample.now),
-		isWindowLimited: isLimited && !q.link.downlink.IsFull && !meter.isFull(sample.now),
+		delaySample: sample, target: q.window.getTarget(sample),
+		rates:           householdRates{meter.getRecentRate(sample.now), float64(q.link.downlink.RecentRate)},
+		isWindowLimited: isLimited && !sample.isPathFull && !sample.isPaused,
 	})
 	q.window.isRested = q.window.isRested || startsTrial
 }

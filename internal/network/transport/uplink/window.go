@@ -59,6 +59,8 @@ type delaySample struct {
 	pathRate float64
 	// canDecrease is unset if the delay may have a cause that this window does not control.
 	canDecrease bool
+	// isPathFull is set if pmesh's own traffic fills the link of either household.
+	isPathFull bool
 	// isPaused is set if the window has paused for an edit since sendTime.
 	isPaused bool
 }
@@ -151,15 +153,17 @@ func (w *window) addSample(sample delaySample, inFlight float64) {
 
 // compete takes a sample above the target, and reports whether the window keeps a share beside another program.
 func (w *window) compete(sample delaySample) bool {
-	if !w.competeEnd.IsZero() && sample.now.After(w.competeEnd) {
+	// If the delay has doubled, the link is too slow for competingRate.
+	if !w.competeEnd.IsZero() && (sample.now.After(w.competeEnd) || sample.queueDelay > 2*w.yieldDelay+minForeignDelay) {
 		w.size, w.yieldTime, w.competeEnd = w.minSize, time.Time{}, time.Time{}
 	}
 	if w.competeEnd.IsZero() && (w.yieldTime.IsZero() || sample.queueDelay < w.yieldDelay/2) { // A queue that shrinks is this window's.
 		w.yieldTime, w.yieldDelay = sample.now, sample.queueDelay
 	}
 	size := min(competingRate*(sample.baseRoundTrip+sample.queueDelay).Seconds(), maxCompetingSize) / float64(sample.shareCount)
-	if w.competeEnd.IsZero() && sample.now.Sub(w.yieldTime) > foreignQueueDuration && w.size < size/4 && sample.queueDelay > minForeignDelay {
-		w.size = max(size, w.minSize)
+	isForeign := sample.now.Sub(w.yieldTime) > foreignQueueDuration && sample.queueDelay > minForeignDelay && !sample.isPathFull
+	if w.competeEnd.IsZero() && isForeign && w.size < size/4 {
+		w.size, w.yieldDelay = max(size, w.minSize), sample.queueDelay
 		// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
 		w.competeEnd = sample.now.Add(competingPeriod - sample.now.Sub(sample.now.Truncate(competingPeriod)))
 	}
