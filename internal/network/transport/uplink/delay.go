@@ -46,3 +46,9 @@ func (e *delayEstimator) measureQueueDelay(ack Ack, clock, elapsed time.Duration
 	e.minRoundTrip = min(e.minRoundTrip, roundTrip)
 	return max(roundTrip-e.minRoundTrip-e.minReturnDelay.measureExcess(clock-ack.Clock, clock), 0)
 }
+
+// subtractUplinkDelay returns the part of a path's queueDelay that is surely beyond the sender's uplink. uplinkDelay is the
+// least of several samples and a round trip old, so the uplink may have twice as much.
+func subtractUplinkDelay(queueDelay, uplinkDelay time.Duration) time.Duration {
+	return max(queueDelay-2*uplinkDelay, 0)
+}

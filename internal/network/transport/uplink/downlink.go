@@ -117,8 +117,7 @@ func (s *Source) HandleBlock(class Class, progress Progress) (status DownlinkSta
 
 func (s *Source) recordDataLocked(class Class, progress Progress, queueDelay time.Duration, now time.Time) {
 	d := s.downlink
-	// UplinkDelay is a round trip old, and may have grown since.
-	d.household.recordBlock(progress.Size, now.Add(-queueDelay), now, max(queueDelay-2*progress.UplinkDelay, 0), now)
+	d.household.recordBlock(progress.Size, now.Add(-queueDelay), now, subtractUplinkDelay(queueDelay, progress.UplinkDelay), now)
 	if s.blockTimes[class] = now; !s.isListed {
 		s.isListed, d.sources = true, append(d.sources, s)
 	}

@@ -104,11 +104,10 @@ func (c householdCase) getMinShare() float64 {
 
 func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 	cases := map[string]householdCase{
-		"uplink":         {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8},
-		"uplink, edits":  {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, editRate: 10},
-		"uplink, shared": {isUpload: true, megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
-		"uplink, document": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond, documentInterval: 5 * time.Second,
-			maxEditLatency: 900 * millisecond},
+		"uplink":           {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8},
+		"uplink, edits":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, editRate: 10},
+		"uplink, shared":   {isUpload: true, megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
+		"uplink, document": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond, documentInterval: 5 * time.Second},
 		"uplink, 5 Mbit/s": {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8},
 		"uplink, 1 Mbit/s": {isUpload: true, megabits: 1, deviceCount: 1, remoteCount: 8,
 			minShare: 0.9, maxQueueDelay: 150 * millisecond},
@@ -160,7 +159,7 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 			t.Logf("share %.2f, queue delay %s, edits %s, documents %s, %d kB lost", share, queueDelay, editLatency, documentLatency, s.lostBytes/1000)
 			isQueueShort := queueDelay <= cmp.Or(c.maxQueueDelay, c.foreignQueue*5/4+45*millisecond)
 			isYielding := c.foreignQueue == 0 || c.foreignDuration > 0 || share < 0.35
-			if share < c.getMinShare() || !isYielding || !isQueueShort || editLatency > cmp.Or(c.maxEditLatency, 600*millisecond) || documentLatency > 3500*millisecond {
+			if share < c.getMinShare() || !isYielding || !isQueueShort || editLatency > cmp.Or(c.maxEditLatency, 600*millisecond) || documentLatency > 2500*millisecond {
 				t.Errorf("expected the limits of %+v", c)
 			}
 		})

@@ -30,7 +30,7 @@ const (
 	// A link counts as lossy for lossyDuration after TCP has lost a segment.
 	lossyDuration = 15 * time.Second
 	// On such a link, up to maxTailProbeCount probes follow the last edit or control message, at least minTailProbeDelay apart.
-	maxTailProbeCount, minTailProbeDelay = 12, 10 * time.Millisecond
+	maxTailProbeCount, minTailProbeDelay = 4, 10 * time.Millisecond
 	// statusLifetime is how long a receiver's report of other traffic applies.
 	statusLifetime = 10 * time.Second
 	// peakHalfLife is the decay of Status.PeakRoundTrip.
@@ -453,7 +453,8 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) Progre
 
 func (q *Queue) paceBlock(size int, now time.Time) {
 	if q.class == ClassEdit {
-		q.pacer.addEditBlock(q.weighEditBlock(size, now), float64(q.link.downlink.getCapacity()), q.getRecentDelay(now), q.delays.minRoundTrip, now)
+		delay := subtractUplinkDelay(q.getRecentDelay(now), q.scheduler.getUplinkDelay(now))
+		q.pacer.addEditBlock(q.weighEditBlock(size, now), float64(q.link.downlink.getCapacity()), delay, q.delays.minRoundTrip, now)
 		return
 	}
 	roundTrip := q.delays.minRoundTrip + referenceQueueDelay/2
