@@ -33,6 +33,8 @@ type DeviceSetup struct {
 type StartSetup struct {
 	InstallsService bool `json:"installs_service"`
 	KeepsAll        bool `json:"keeps_all"`
+	// DiskPath, if set, is added as a disk.
+	DiskPath string `json:"disk_path,omitempty"`
 }
 
 // Installer does the steps of the setup page, one at a time.

@@ -134,6 +134,11 @@ func (i *installer) StartPeer(ctx context.Context, start api.StartSetup) (apityp
 		return apitype.WebLink{}, err
 	}
 	defer running.Close()
+	if start.DiskPath != "" {
+		if _, err := running.AddDisk(ctx, start.DiskPath); err != nil {
+			return apitype.WebLink{}, err
+		}
+	}
 	if start.KeepsAll {
 		if _, err := running.Subscribe(ctx, apitype.SubscriptionRequest{Mode: apitype.ModeKeep, All: true}); err != nil {
 			return apitype.WebLink{}, err

@@ -92,3 +92,24 @@ func TestSpaceIsFreedOnlyWithEnoughCopies(t *testing.T) {
 	page.activateControls("Projects", "Settings of film", "Remove film from this device", "Remove from this device", "Projects")
 	page.waitForText("#view", "Not on this device")
 }
+
+func TestDiskIsChosenAtSetupAndRemovedLater(t *testing.T) {
+	testutil.FindProgram(t, "chromium")
+	t.Parallel()
+	disk := testutil.MountDisk(t, 64<<20, "")
+	page, _ := openSetup(t)
+	page.activateControls("Create a new mesh")
+	page.setValue("[name=member_name]", "archivist")
+	page.submitText("[name=device_name]", "archive")
+	page.activateControls("Later", "Use another disk")
+	page.setValue("[name=local]", disk.Directory)
+	page.startPeer(true)
+	page.activateControls("Space")
+	page.waitForText("#view", disk.Directory, "In use")
+	page.checkView("disks")
+	page.activateControls("Remove "+disk.Directory, "Empty the disk")
+	page.waitForResult("0", `() => document.querySelectorAll('#view .list li').length`)
+	page.activateControls("Add a disk")
+	page.submitText("dialog [name=local]", disk.Directory)
+	page.waitForText("#view", disk.Directory, "In use")
+}

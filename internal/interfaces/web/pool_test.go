@@ -81,7 +81,7 @@ func TestDeviceBecomesAHostRepairsAndLeavesThePool(t *testing.T) {
 	page.waitForText("#view", "Kept by 0 devices, pooled on 1 host", "Only one copy")
 
 	page.activateControls("Pool", "Leave the pool", "Start leaving")
-	page.waitForText("#view", "This device is leaving the pool: it holds 1 version of", "Stay in the pool")
+	page.waitForText("#view", "This device is still leaving the pool: it holds 1 version of", "Stay in the pool")
 	page.waitForResult("null", `() => document.querySelector('dialog')`)
 	page.checkView("pool-leaving")
 	_, err = founder.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 8_000_000})

@@ -73,6 +73,9 @@ function showRecoveryKey(progress) {
 }
 
 function showStart(progress) {
+  const diskChoice = html.div({ class: 'stack' }, renderHint(`Projects are stored in ${progress.directory}.`));
+  const chooseDisk = () => replaceContent(diskChoice, createLocalPicker('Folder on the disk for footage').element);
+  diskChoice.append(renderActions(createButton('Use another disk', chooseDisk)));
   showStep({
     title: 'Start pmesh',
     explanation: 'Next you choose the projects and folders of this computer.',
@@ -80,12 +83,12 @@ function showStart(progress) {
       progress.recovery_key_path && renderNotice('warning', `The recovery key is still on this computer, in ${progress.recovery_key_path}.`),
       renderCheckbox('installs_service', 'Run in the background whenever I am logged in', true),
       renderCheckbox('keeps_all', 'Keep every project, future ones included, as a server does'),
-      renderHint(`Projects are stored in ${progress.directory}.`),
+      diskChoice,
     ],
     submitLabel: 'Start',
     async submit(values) {
-      const { url } = await sendJson('POST', '/v1/setup/start', { installs_service: Boolean(values.installs_service), keeps_all: Boolean(values.keeps_all) });
-      location.replace(url);
+      const request = { installs_service: Boolean(values.installs_service), keeps_all: Boolean(values.keeps_all), disk_path: values.local?.trim() };
+      location.replace((await sendJson('POST', '/v1/setup/start', request)).url);
     },
   });
 }

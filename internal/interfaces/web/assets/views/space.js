@@ -7,6 +7,7 @@ import { html } from '../dom.js';
 import { formatCount, formatSize, getBaseName, getParentPath } from '../format.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
+import { renderDisks } from './disks.js';
 import { reclaimCache } from './freeing.js';
 import { renderPurgeList } from './purges.js';
 
@@ -35,5 +36,6 @@ export function renderSpace({ path = '' }) {
     renderHeading('Space', path ? `What uses the space in “${path}”.` : 'What uses the space of this device.', path ? renderPathLink(getParentPath(path), 'Up one level') : createButton('Free cached files', reclaimCache)),
     renderPurgeList(),
     createRegion({ intervalMs: 3000, unknownText: 'The use of space is unknown while pmesh is not answering.', load: (signal) => getJson(buildUrl('du', path), signal), render: renderUsage }),
+    !path && renderDisks(),
   ];
 }
