@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -66,24 +67,25 @@ func (c *client) isLaggingLocked(open *upload) bool {
 // can take, and never all.
 func (c *client) countSlotsLocked(limit priority) float64 {
 	s := c.server
-	uplinkRate := float64(s.getUploadRate(s.Self))
-	maxCount, usedCount := float64(s.getDownloadRate(c.link.Remote()))/uplinkRate, 0.0
-	if time.Now().Before(c.grantExpiry) && c.rank.priority <= limit {
+	uplinkRate, usedCount := float64(s.getUploadRate(s.Self)), 0.0
+	if c.hasGrantLocked() && c.rank.priority <= limit {
 		usedCount++
 	}
-	for _, open := range c.meteredUploads {
-		if open.slotPriority <= limit && !c.isLaggingLocked(open) {
-			usedCount += min(float64(open.request.maxSize)/uplinkRate/slotDuration.Seconds(), 1)
+	if len(c.meteredUploads) > 0 && !c.isLaggingLocked(c.meteredUploads[0]) {
+		for _, byteCount := range c.slotBytes[:limit+1] {
+			usedCount += float64(byteCount) / uplinkRate / slotDuration.Seconds()
 		}
 	}
-	return min(usedCount, maxCount, uploadSlotCount-1)
+	return min(usedCount, float64(s.getDownloadRate(c.link.Remote()))/uplinkRate, uploadSlotCount-1)
 }
+
+func (c *client) hasGrantLocked() bool { return time.Now().Before(c.grantExpiry) }
 
 // hasFreeSlotLocked is also false while higher priorities fill the uplink, behind which a reply would wait without a bound.
 func (s *server) hasFreeSlotLocked(requestPriority priority) bool {
 	var usedCount, precedingCount float64
 	for c := range s.slotClients {
-		if len(c.meteredUploads) == 0 && !time.Now().Before(c.grantExpiry) {
+		if len(c.meteredUploads) == 0 && !c.hasGrantLocked() {
 			delete(s.slotClients, c)
 			continue
 		}
@@ -96,8 +98,10 @@ func (s *server) hasFreeSlotLocked(requestPriority priority) bool {
 func (c *client) admitUploadLocked(opened *upload, isFirstCopy bool) bool {
 	s, requestPriority := c.server, opened.slotPriority
 	isNext := len(s.waitingClients) == 0 || requestPriority < s.waitingClients[0].rank.priority
-	if time.Now().Before(c.grantExpiry) || (isNext && s.hasFreeSlotLocked(requestPriority)) {
+	if c.hasGrantLocked() || (isNext && s.hasFreeSlotLocked(requestPriority)) {
 		c.grantExpiry, c.meteredUploads, s.slotClients[c] = time.Time{}, append(c.meteredUploads, opened), struct{}{}
+		opened.slotBytes = min(opened.request.maxSize, int(float64(s.getUploadRate(s.Self))*slotDuration.Seconds()))
+		c.slotBytes[requestPriority] += opened.slotBytes
 		s.sendGrantsLocked()
 		return true
 	}
@@ -122,6 +126,7 @@ func (c *client) releaseSlotLocked(ended *upload, wasSent bool) {
 	if index < 0 {
 		return
 	}
+	c.slotBytes[ended.slotPriority] -= ended.slotBytes
 	if c.meteredUploads = slices.Delete(c.meteredUploads, index, index+1); wasSent {
 		s.lastSentStart, s.lastSentTime = ended.startTime, time.Now()
 	}
@@ -157,13 +162,16 @@ func (s *source) isBusy(requestPriority priority) bool {
 	return s.busyTimer != nil && requestPriority >= s.busyPriority
 }
 
-func (s *source) handleBusy(id uint64) {
+func (s *source) handleBusy(id uint64) error {
 	q := s.downloader
 	q.mutex.Lock()
 	defer q.unlock()
 	refused := s.calls[id]
 	if refused == nil || refused.state != callSent {
-		return
+		return nil
+	}
+	if refused.request.partIndex == noPart || refused.request.priority.isUrgent() {
+		return fmt.Errorf("busy message for request %d, which needs no slot", id)
 	}
 	if !s.isBusy(refused.request.priority) {
 		s.clearBusyLocked()
@@ -179,6 +187,7 @@ func (s *source) handleBusy(id uint64) {
 			h.download.refreshLocked()
 		}
 	}
+	return nil
 }
 
 func (s *source) clearBusyLocked() {
@@ -188,12 +197,13 @@ func (s *source) clearBusyLocked() {
 	}
 }
 
-// handleBusyTimeoutLocked also looks for another holder of the first tree that waits.
+// handleBusyTimeoutLocked asks again, and prefers other sources. It looks for those, unless this one is the author.
 func (s *source) handleBusyTimeoutLocked() {
-	if s.clearBusyLocked(); len(s.queue) > 0 {
+	s.clearBusyLocked()
+	if s.bulkStallTime = time.Now(); len(s.queue) > 0 && s.queue[0].download.author != s.link.Remote() {
 		s.queue[0].download.widenWatchesLocked()
-		s.markReadyLocked()
 	}
+	s.releaseDownloadsLocked()
 }
 
 func (s *source) handleGrant() {

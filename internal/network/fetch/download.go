@@ -198,6 +198,8 @@ func (d *download) getRank() rank {
 		return rank{current, d.rangeDeadline}
 	case current == priorityRead:
 		return newRank(current, d.startTime.Add(wholeReadDelay), d.remainingBytes)
+	case current == priorityHostCopy && d.isShort: // An edit is safe only once hosts have it, so it passes older footage.
+		return newRank(current, d.startTime.Add(-maxSlack), d.remainingBytes)
 	default:
 		return newRank(current, d.startTime, d.remainingBytes)
 	}

@@ -203,7 +203,7 @@ func (s *Session) HandleMessage(message []byte) error {
 		received := readOffer(decoder)
 		return runIfValid(decoder, func() error { s.source.handleOffer(id, received); return nil })
 	case typeBusy:
-		return runIfValid(decoder, func() error { s.source.handleBusy(id); return nil })
+		return runIfValid(decoder, func() error { return s.source.handleBusy(id) })
 	case typeGrant:
 		return runIfValid(decoder, func() error { s.source.handleGrant(); return nil })
 	case typeDecline:

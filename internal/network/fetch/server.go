@@ -53,8 +53,10 @@ type client struct {
 	watchers    map[uint64]*watcher
 	// ranked is the client's position among those that wait for a grant.
 	ranked
-	grantExpiry    time.Time
+	grantExpiry time.Time
+	// meteredUploads is in the order of admission. slotBytes sums their field of that name.
 	meteredUploads []*upload
+	slotBytes      [priorityCount]int
 }
 
 // upload is one request of a client, until its reply is sent.
@@ -67,6 +69,8 @@ type upload struct {
 	export *export
 	// slotPriority is that of the request, or lower if other clients should get its slot.
 	slotPriority priority
+	// slotBytes is the size of the reply, up to one slot.
+	slotBytes int
 	// cancelSending is nil until the reply is with the link.
 	cancelSending func()
 }

@@ -35,6 +35,9 @@ func (w dataWrite) applyTo(data []byte) []byte {
 }
 
 func extendWithZeros(data []byte, length int64) []byte {
+	if length > int64(cap(data)) { // Doubling copies a growing pack twice, and append five times.
+		data = append(make([]byte, 0, max(length, 2*int64(len(data)))), data...)
+	}
 	return append(data, make([]byte, max(length-int64(len(data)), 0))...)
 }
 
