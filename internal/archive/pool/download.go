@@ -27,6 +27,8 @@ type download struct {
 	keepers []claim.DeviceID
 	// isWaiting is set while a handoff makes room for it.
 	isWaiting bool
+	// endsRoutinely is set if the entry of the finished copy may travel slowly.
+	endsRoutinely bool
 	// isHeld is set once a routine download is a durable copy, whose entry waits for the project's next record.
 	isHeld bool
 	// endReservation lets the cache free the tree again.
@@ -69,10 +71,11 @@ func (p *planner) endDownload(d *download, state placement.State) {
 		p.options.Retention.AbortPoolDownload(d.key.project, root)
 	}
 	p.setState(d.key, root.Size, d.announcedState, state)
-	switch {
-	case d.announcedState == placement.Reserved:
+	if d.announcedState == placement.Reserved {
 		t.announcedCount--
-	case state == placement.Held:
+	}
+	switch {
+	case state == placement.Held && (d.announcedState == placement.None || d.endsRoutinely):
 		p.own.pending[len(p.own.pending)-1].isRoutine = true
 	case state == placement.Declined && len(d.keepers) > 0:
 		t.failureTimes[d.key.project] = time.Now()

@@ -189,7 +189,7 @@ func (p *planner) observeMesh() error {
 	links := p.options.Transport.ListLinks()
 	p.updatePresence(elapsed, indexLinks(links))
 	if p.updateNeighbors(p.plans, p.hasGroupChanged) {
-		p.own.needsHeartbeat = true
+		p.own.publishTime = time.Time{} // A heartbeat reaches the hosts that were cut off.
 	}
 	p.hasGroupChanged, p.hosts = false, p.takeSnapshot(nil)
 	p.updatePlans(elapsed, len(links) > 0)

@@ -283,7 +283,8 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		if delete(t.queue, next.key); isRoutine {
 			p.trackDownload(next, placement.None).keepers = keepers[project]
 		} else {
-			p.reserveTree(next, item.own)
+			// The reservation counts as the copy. Only a repair, a release or scarce room waits for its end.
+			p.reserveTree(next, item.own).endsRoutinely = item.SourceCount == 0 && maxRank == math.MaxInt
 		}
 		p.hosts.hosts[p.key].RoomBytes -= item.Size
 	}

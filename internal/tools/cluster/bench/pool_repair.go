@@ -84,16 +84,21 @@ func (t *Trial) measureRepair(ctx context.Context, layout poolLayout, projectByt
 
 // recordPlacement shows needless copies, and how evenly the hosts have filled.
 func (m *poolMesh) recordPlacement(ctx context.Context, t *Trial, fileCount int) error {
-	status, err := m.writer.Client().GetPoolStatus(ctx)
 	var copyCount int64
 	var greatestFill float64
-	for _, host := range status.Hosts {
+	for _, peer := range m.hosts {
+		status, err := peer.Client().GetPoolStatus(ctx) // Another device's figures for a host can be old.
+		index := slices.IndexFunc(status.Hosts, func(host apitype.PoolHost) bool { return host.Self })
+		if index < 0 {
+			return cmp.Or(err, fmt.Errorf("%s does not list itself as a host", peer.Name))
+		}
+		host := status.Hosts[index]
 		copyCount, greatestFill = copyCount+host.VersionCount, max(greatestFill, float64(host.UsedBytes)/float64(host.CapacityBytes))
 	}
 	label := fmt.Sprintf("%d hosts: ", len(m.hosts))
 	t.RecordValue(Metric{"T24", label + "copies of a file", "", "3", ""}, float64(copyCount)/float64(fileCount))
 	t.RecordValue(Metric{"T24", label + "fill of the fullest host", "%", "", ""}, 100*greatestFill)
-	return err
+	return nil
 }
 
 // recordFirstBytes reads the smallest files, whose transfer takes less than a round trip.
