@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,9 @@ The mount is read-only without --write. With it, a file becomes a new version wh
 		}),
 	}
 	command.Flags().BoolVar(&options.IsWritable, "write", false, "let programs save, rename and delete files")
+	if runtime.GOOS == "darwin" {
+		command.Flags().BoolVar(&options.UsesMacFUSE, "macfuse", false, "with --write, use macFUSE instead of the NFS client of macOS")
+	}
 	command.Flags().BoolVar(&options.IsStreaming, "stream", true, "fetch only the ranges that are read; with --stream=false, open waits for the whole file")
 	addDurationFlag(command, &options.Timeout, "timeout", "fail an operation after the peer was down, or no content arrived, for this long (default 30s)")
 	return command

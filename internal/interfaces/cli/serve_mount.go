@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -30,7 +31,9 @@ func keepMounted(ctx context.Context, directory, mountPoint string, logger *slog
 		}
 		startTime := time.Now()
 		command := exec.CommandContext(ctx, executable, "--dir", directory, "mount", "--write", "--", mountPoint)
-		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+		if runtime.GOOS != "windows" { // That has no such signal, and WinFsp unmounts after a kill.
+			command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+		}
 		command.Stderr = os.Stderr // A pipe would end the mount with this process.
 		if err := command.Run(); err != nil && ctx.Err() == nil {
 			logger.Warn("the mount of mount_point has ended", "path", mountPoint, "error", err)

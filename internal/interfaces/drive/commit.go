@@ -140,9 +140,13 @@ func (d *Drive) commitMoveLocked(ctx context.Context, from *slot, source string)
 	if err != nil {
 		return err
 	}
+	// The move has a run of its own, because it publishes no other change of the file.
+	to.hasOpenRun = false
+	d.recordChangeLocked(to)
+	moveRun := to.sealRuns()[len(to.runs)-1]
 	moved, err := d.commitChangeLocked(ctx, project, namespace.Change{
 		Kind: namespace.ChangeMove, Source: source, Path: slashpath.Join(path, to.name), Parent: permanode, Base: newVersion(listed).getBase(),
-		DriveMark: encodeMark(namespace.ChangeMove, to.sealRuns()),
+		DriveMark: encodeMark(namespace.ChangeMove, []changeRun{moveRun}),
 	})
 	if err != nil {
 		return err
@@ -152,6 +156,7 @@ func (d *Drive) commitMoveLocked(ctx context.Context, from *slot, source string)
 		to.base = newVersion(*moved)
 	}
 	from.base = version{}
+	to.removeRuns(func(run changeRun) bool { return run == moveRun })
 	d.movedInodes.Remove(to.file.InodeNumber)
 	d.markNameLoadedLocked(to.directory.directoryKey, to.name, version{})
 	d.changes.addSlot(to)

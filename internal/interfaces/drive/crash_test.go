@@ -252,6 +252,17 @@ func TestKillAfterAClaimPublishesNoChangeAgain(t *testing.T) {
 	}
 }
 
+func TestRecordedMoveIsNotAppliedAgainAtAStart(t *testing.T) {
+	disk := faultfs.New()
+	a := startOnDisk(t, 1, disk)
+	a.node.PutFile(a.project, "first", []byte("moved"))
+	a.createFile("first") // An open writer keeps its slot.
+	call(a, "Rename", drive.RenameRequest{Source: "film/first", Destination: "film/second"})
+	call(a, "Rename", drive.RenameRequest{Source: "film/second", Destination: "film/second~"})
+	a.restartOn(disk)
+	testutil.RequireEqual(t, "", a.readFile("second"))
+}
+
 func TestWriteThatDoesNotFitFailsAndEarlierOnesArePublished(t *testing.T) {
 	const partSize = 256 << 10
 	disk := faultfs.New()

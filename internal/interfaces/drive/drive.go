@@ -88,8 +88,10 @@ type Drive struct {
 	// directoriesByPath has directories by the remote paths that they had last.
 	directoriesByPath map[string]*directory
 	// queue has the slots outside bundles that may have something to publish.
-	queue       map[*slot]struct{}
-	hasSmallJob bool
+	queue map[*slot]struct{}
+	// hasSmallJob is set while the small job that started at smallJobTime runs.
+	hasSmallJob  bool
+	smallJobTime time.Time
 	// unreconciled has the projects with recovered slots for which reconcileLocked has yet to succeed.
 	unreconciled map[claim.ProjectID]struct{}
 	// movedInodes has the inode numbers that renamed files have taken from their names.

@@ -62,7 +62,7 @@ func (d *Drive) openFileLocked(ctx context.Context, request OpenRequest) (result
 			return result, err
 		}
 	}
-	opened := &handle{file: f, isWriter: request.IsWriter, isIndexer: saverule.IsIndexer(request.Program)}
+	opened := &handle{file: f, isWriter: request.IsWriter, isIndexer: request.IsProbe || saverule.IsIndexer(request.Program)}
 	d.addHandleLocked(request.HandleID, opened)
 	switch {
 	case request.IsWriter && n != nil:

@@ -112,7 +112,7 @@ func (d *Drive) reconcileLocked(ctx context.Context, project claim.ProjectID) er
 	}
 	for _, found := range publications {
 		for _, id := range found.runIDs {
-			if s := slotsByRun[id]; s != nil && s.isLive() {
+			if s := slotsByRun[id]; s != nil && s.isLive() && slices.ContainsFunc(s.runs, func(run changeRun) bool { return run.ID == id }) {
 				d.applyPublicationLocked(s, found)
 			}
 		}
@@ -162,6 +162,7 @@ func (d *Drive) listPublications(project claim.ProjectID, startTime int64, slots
 
 // applyPublicationLocked does what the commit of found did to s, or would have done.
 func (d *Drive) applyPublicationLocked(s *slot, found publication) {
+	s.removeRuns(func(run changeRun) bool { return slices.Contains(found.runIDs, run.ID) })
 	if found.kind == namespace.ChangeMove {
 		for _, from := range d.listPlainSlotsLocked() {
 			if from != s && from.file == nil && from.base.Permanode == found.permanode && s.base.isZero() {
@@ -171,8 +172,7 @@ func (d *Drive) applyPublicationLocked(s *slot, found publication) {
 		}
 		return
 	}
-	d.setBaseLocked(s, found.result)
-	if s.removeRuns(func(run changeRun) bool { return slices.Contains(found.runIDs, run.ID) }); len(s.runs) > 0 {
+	if d.setBaseLocked(s, found.result); len(s.runs) > 0 {
 		return
 	}
 	// The claim has this state of the slot, or a later one.

@@ -90,6 +90,23 @@ type Attributes struct {
 	IsLocked bool
 }
 
+// GetPermissions returns the permission bits that adapters show.
+func (a Attributes) GetPermissions() fs.FileMode {
+	var permissions fs.FileMode = 0o644
+	switch {
+	case a.Type == apitype.TypeSymlink:
+		return 0o777
+	case a.Type == apitype.TypeDirectory:
+		return 0o755
+	case a.IsExecutable:
+		permissions = 0o755
+	}
+	if a.IsLocked {
+		permissions &^= 0o222
+	}
+	return permissions
+}
+
 // Handle is an open file. The adapter chooses ID.
 type Handle struct {
 	ID, FileID uint64
@@ -142,6 +159,8 @@ type OpenRequest struct {
 	Creates, IsExclusive, IsExecutable bool
 	// AcceptsReplaced opens a file that no longer has its name, if it is open or a recent Stat has returned it.
 	AcceptsReplaced bool
+	// IsProbe is set if the caller reads no bytes, so that the open does not load the version.
+	IsProbe bool
 	// Program is the name of the caller's executable, or "".
 	Program string
 }

@@ -3,23 +3,22 @@ package drive
 import (
 	"context"
 	"errors"
-	"maps"
-	"path"
-	"slices"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
-	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 const (
 	// minPassInterval gathers the files of one command into few claims.
 	minPassInterval = 5 * time.Millisecond
+	// After a pass the publisher pauses for passIdleRatio times its duration, in which it has held the mutex.
+	passIdleRatio = 10
+	// burstJobInterval separates the small jobs while a program closes file after file. Each commit blocks all requests.
+	burstJobInterval = 500 * time.Millisecond
 	// directoryCheckInterval is the time between two searches for slots whose directories were deleted elsewhere.
 	directoryCheckInterval = time.Second
 	// Files of up to maxSmallFileSize share a job, which has at most maxJobFileCount files and about maxJobBytes.
@@ -33,15 +32,6 @@ const (
 	fetchIdleTimeout = 5 * time.Second
 )
 
-var temporaryPatterns = saverule.ListTemporaryPatterns()
-
-func isTemporaryName(name string) bool {
-	return slices.ContainsFunc(temporaryPatterns, func(pattern string) bool {
-		isMatch, _ := path.Match(pattern, name) // The patterns are valid.
-		return isMatch
-	})
-}
-
 func (d *Drive) startPublisherLocked() {
 	if d.claims == nil {
 		d.claims = d.peer.Bus().Subscribe(event.Filter{Types: []event.Type{event.Applied}}, 1)
@@ -52,23 +42,26 @@ func (d *Drive) startPublisherLocked() {
 }
 
 func (d *Drive) runPublisher(ctx context.Context) {
-	for nextCheckTime := (time.Time{}); timing.Sleep(ctx, minPassInterval) == nil; {
+	var nextCheckTime time.Time
+	for pause := minPassInterval; timing.Sleep(ctx, pause) == nil; {
 		var wakeTime time.Time
 		hasGarbage := false
 		_ = d.runLocked(ctx, func() error { // The sync below repeats a failure of the journal.
-			if now := time.Now(); now.After(nextCheckTime) {
+			startTime := time.Now()
+			if startTime.After(nextCheckTime) {
 				for project := range d.unreconciled {
 					if !d.peer.Replication().IsCatchingUp(project) {
 						_ = d.reconcileLocked(ctx, project) // Each request for the project reports the error.
 					}
 				}
 				d.checkDirectoriesLocked(ctx)
-				nextCheckTime = now.Add(directoryCheckInterval)
+				nextCheckTime = startTime.Add(directoryCheckInterval)
 			}
 			if wakeTime = d.startJobsLocked(ctx); len(d.directories) > 0 && (wakeTime.IsZero() || wakeTime.After(nextCheckTime)) {
 				wakeTime = nextCheckTime
 			}
 			hasGarbage = len(d.garbage) > 0
+			pause = min(max(minPassInterval, passIdleRatio*time.Since(startTime)), saverule.MinDelay)
 			return nil
 		})
 		if hasGarbage {
@@ -97,6 +90,9 @@ func (d *Drive) checkDirectoriesLocked(ctx context.Context) {
 	}
 	d.hasUncheckedClaims = false
 	for _, parent := range d.directories {
+		if project, _ := d.peer.Catalog().GetProject(parent.project); project.Mode == catalog.ModeNone {
+			d.removeDisposableLocked(parent)
+		}
 		if _, isUnreconciled := d.unreconciled[parent.project]; isUnreconciled {
 			d.hasUncheckedClaims = true
 			continue
@@ -111,34 +107,6 @@ func (d *Drive) checkDirectoriesLocked(ctx context.Context) {
 		}
 		d.hasUncheckedClaims = d.hasUncheckedClaims || err != nil
 	}
-}
-
-// recoverLocalFilesLocked moves the files that are never published from a deleted directory to its deepest listed
-// ancestor, where the user can reach them. They keep temporary names.
-func (d *Drive) recoverLocalFilesLocked(ctx context.Context, deleted *directory) (err error) {
-	project, path := deleted.project, deleted.path
-	var ancestor namespace.Entry
-	for isRoot := false; ancestor.Type != apitype.TypeDirectory && !isRoot; isRoot = path == "" {
-		path = slashpath.GetParent(path)
-		if ancestor, err = d.getEntryLocked(ctx, project, path, d.getRemotePath(project, path)); err != nil {
-			return err
-		}
-	}
-	for _, s := range slices.Collect(maps.Values(deleted.slots)) {
-		switch f := s.file; {
-		case f == nil || !f.IsChanged || !s.base.isZero() || findDatabaseSlot(s) != nil:
-		case f.handleCount > 0:
-			err = errChanged // The next check repeats it.
-		default:
-			name := s.getRecoveredName()
-			if !isTemporaryName(name) {
-				name += ".tmp"
-			}
-			d.relinkSlotLocked(s, directoryKey{project, ancestor.Permanode}, path, name)
-			d.options.Logger.Warn("moved a temporary file of the drive out of a deleted directory", "path", d.getSlotPath(s))
-		}
-	}
-	return err
 }
 
 // getDueTime returns when s can be published. isPending is false if that needs a further change of s.
@@ -177,11 +145,6 @@ func getRemovalDelay(s *slot) time.Duration {
 	return saverule.AbsenceDelay
 }
 
-// isLocalOnly reports whether the name of s, which is outside bundles, is never published.
-func isLocalOnly(s *slot) bool {
-	return isSidecar(s) || (s.base.isZero() && !s.file.IsDirectory && isTemporaryName(s.name))
-}
-
 // getFileDelay returns how long the file of s must be unchanged to count as complete.
 func getFileDelay(s *slot) (delay time.Duration, isComplete bool) {
 	f := s.file
@@ -206,6 +169,7 @@ func (d *Drive) startJobsLocked(ctx context.Context) (wakeTime time.Time) {
 	var removals []*slot
 	var smallFiles []*file
 	var smallBytes int64
+	isInBurst := false
 	for s := range d.queue {
 		f := s.file
 		if _, isUnreconciled := d.unreconciled[s.directory.project]; isUnreconciled || (f != nil && f.isPublishing) {
@@ -220,6 +184,7 @@ func (d *Drive) startJobsLocked(ctx context.Context) (wakeTime time.Time) {
 			if wakeTime.IsZero() || dueTime.Before(wakeTime) {
 				wakeTime = dueTime
 			}
+			isInBurst = isInBurst || (f != nil && dueTime.Sub(now) <= saverule.MinDelay)
 		case f == nil:
 			removals = append(removals, s)
 		case needsCopy(s):
@@ -230,7 +195,9 @@ func (d *Drive) startJobsLocked(ctx context.Context) (wakeTime time.Time) {
 			smallFiles, smallBytes = append(smallFiles, f), smallBytes+f.extents.byteCount
 		}
 	}
-	if len(smallFiles) > 0 {
+	isFull := len(smallFiles) == maxJobFileCount || smallBytes >= maxJobBytes
+	if isDeferred := isInBurst && !isFull && now.Sub(d.smallJobTime) < burstJobInterval; len(smallFiles) > 0 && !isDeferred {
+		d.smallJobTime = now
 		d.startJobLocked(ctx, smallFiles, true)
 	}
 	if len(removals) > 0 {

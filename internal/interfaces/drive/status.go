@@ -134,7 +134,7 @@ func (d *Drive) CheckEmpty(project claim.ProjectID) error {
 	defer d.mutex.Unlock()
 	var paths []string
 	for _, s := range d.listPlainSlotsLocked() {
-		if s.directory.project == project {
+		if s.directory.project == project && !isDisposable(s) {
 			paths = append(paths, d.getSlotPath(s))
 		}
 	}

@@ -81,7 +81,7 @@ func (d *directoryNode) rejectStaleDirectory(request context.Context) syscall.Er
 }
 
 func (d *directoryNode) readPage(request context.Context, cursor string) (page apitype.Entry, errno syscall.Errno) {
-	errno = d.system.runRequest(request, d.remotePath, func(ctx context.Context, api *client.Client) (err error) {
+	errno = d.system.RunRequest(request, d.remotePath, func(ctx context.Context, api *client.Client) (err error) {
 		page, err = d.requestPage(ctx, api, cursor)
 		return err
 	})
@@ -112,7 +112,7 @@ func (d *directoryNode) newChild(request context.Context, entry apitype.Entry, r
 		child = &directoryNode{node{system: d.system, remotePath: remotePath, entry: entry}}
 		// The current mtime needs a listing. The attributes expire at once, so that only a stat of the directory pays for it.
 		last, _ := d.system.directoryTimes.observations.Peek(remotePath)
-		entry.ModTime = cmp.Or(last.modTime, d.system.startTime)
+		entry.ModTime = cmp.Or(last.ModTime, d.system.startTime)
 		out.SetEntryTimeout(max(0, entryTimeout-time.Since(requestTime)))
 	} else {
 		out.SetAttrTimeout(attributeTimeout)

@@ -14,22 +14,16 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount/adapter"
 )
 
 const maxDirectoryTimeCount = 100_000
 
-// directoryTimes gives each directory an mtime that advances when its listing changes. The peer stores
-// none, so it is the time at which the mount first saw the current listing.
+// directoryTimes has the observations of the read-only mount by their remote paths.
 type directoryTimes struct {
 	// mutex makes the comparison with an observation and its replacement one step.
 	mutex        sync.Mutex
-	observations *lru.Cache[string, observation]
-}
-
-type observation struct {
-	// digest is 0 for a listing of several pages, which counts as changed after every claim of its project.
-	digest               uint64
-	requestTime, modTime time.Time
+	observations *lru.Cache[string, adapter.Observation]
 }
 
 // recordListing returns the mtime of a directory whose listing had digest at requestTime.
@@ -37,23 +31,9 @@ func (t *directoryTimes) recordListing(remotePath string, digest uint64, request
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	last, _ := t.observations.Get(remotePath)
-	next := last.recordDigest(digest, requestTime)
+	next := last.RecordDigest(digest, requestTime)
 	t.observations.Add(remotePath, next)
-	return next.modTime
-}
-
-// recordDigest returns the observation after last, which may be zero.
-func (last observation) recordDigest(digest uint64, requestTime time.Time) observation {
-	if requestTime.Before(last.requestTime) {
-		return last
-	}
-	if digest == 0 || digest != last.digest {
-		// Programs that compare whole seconds must see the change too.
-		if last.modTime = last.modTime.Truncate(time.Second).Add(time.Second); last.modTime.Before(requestTime) {
-			last.modTime = requestTime
-		}
-	}
-	return observation{digest: digest, requestTime: requestTime, modTime: last.modTime}
+	return next.ModTime
 }
 
 // computeListingDigest covers what the directory's own entries hold: names, and the versions of files.
@@ -72,16 +52,16 @@ func computeListingDigest(page apitype.Entry) uint64 {
 func (d *directoryNode) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	times := &d.system.directoryTimes
 	last, isObserved := times.observations.Get(d.remotePath)
-	if !isObserved || !d.system.listed.isCurrent(d.remotePath, last.requestTime) {
+	if !isObserved || !d.system.listed.isCurrent(d.remotePath, last.RequestTime) {
 		requestTime := time.Now()
 		// The directory exists whether or not it can be listed, and a listing reports the error itself.
 		if digest, err := d.readDigest(); err == nil {
-			last.modTime = times.recordListing(d.remotePath, digest, requestTime)
+			last.ModTime = times.recordListing(d.remotePath, digest, requestTime)
 		} else if !isObserved {
-			last.modTime = d.system.startTime
+			last.ModTime = d.system.startTime
 		}
 	}
-	fillAttributes(&out.Attr, apitype.Entry{Type: apitype.TypeDirectory, ModTime: last.modTime})
+	fillAttributes(&out.Attr, apitype.Entry{Type: apitype.TypeDirectory, ModTime: last.ModTime})
 	out.SetTimeout(entryTimeout)
 	return 0
 }
@@ -89,11 +69,11 @@ func (d *directoryNode) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.At
 // readDigest makes one attempt, so that a stat never waits for a peer that is down or catching up. It does
 // not list a bundle, whose manifest may not have arrived.
 func (d *directoryNode) readDigest() (uint64, error) {
-	api, err := d.system.getClient()
+	api, err := d.system.GetClient()
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(d.system.tasks.Context(), d.system.options.Timeout)
+	ctx, cancel := context.WithTimeout(d.system.Context(), d.system.options.Timeout)
 	defer cancel()
 	if d.entry.Bundle {
 		entry, err := api.GetEntry(ctx, d.remotePath, client.ListOptions{Limit: 1})

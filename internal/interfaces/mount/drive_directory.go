@@ -3,9 +3,9 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"path"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/drive"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount/adapter"
 )
 
 const (
@@ -27,15 +28,13 @@ const (
 // driveDirectory is a directory of the writable mount. It stands for its path, which follows the renames on this mount.
 type driveDirectory struct {
 	fs.Inode
-	connection *driveConnection
-	// connection.pathMutex guards parent and name. parent is nil for the root.
+	system *fileSystem
+	// system.pathMutex guards parent and name. parent is nil for the root.
 	parent *driveDirectory
 	name   string
 
 	mutex sync.Mutex
-	// times is what the last listing showed, at generation.
-	times      observation
-	generation uint64
+	times adapter.Observation
 }
 
 var _ interface {
@@ -55,7 +54,7 @@ var _ interface {
 	fs.NodeFsyncer
 } = (*driveDirectory)(nil)
 
-// getPathLocked returns the remote path of the child called name, or of d for "". It needs connection.pathMutex.
+// getPathLocked returns the remote path of the child called name, or of d for "". It needs system.pathMutex.
 func (d *driveDirectory) getPathLocked(name string) string {
 	if d.parent == nil {
 		return name
@@ -65,19 +64,13 @@ func (d *driveDirectory) getPathLocked(name string) string {
 
 // lockPath returns getPathLocked, which stays valid until unlock is called.
 func (d *driveDirectory) lockPath(name string) (remotePath string, unlock func()) {
-	d.connection.pathMutex.RLock()
-	return d.getPathLocked(name), d.connection.pathMutex.RUnlock
-}
-
-func convertAttributes(attributes drive.Attributes) apitype.Entry {
-	return apitype.Entry{Type: attributes.Type, Size: attributes.Size, ModTime: time.Unix(0, attributes.ModTime), Executable: attributes.IsExecutable}
+	d.system.pathMutex.RLock()
+	return d.getPathLocked(name), d.system.pathMutex.RUnlock
 }
 
 func fillDriveAttributes(out *fuse.Attr, attributes drive.Attributes) {
-	if fillAttributes(out, convertAttributes(attributes)); attributes.IsLocked && attributes.Type == apitype.TypeFile {
-		out.Mode &^= 0o222
-	}
-	out.Blksize = maxWriteSize
+	fillAttributes(out, adapter.ConvertAttributes(attributes))
+	out.Mode, out.Blksize = out.Mode&syscall.S_IFMT|uint32(attributes.GetPermissions()), maxWriteSize
 }
 
 // newChild returns the inode of an entry that was requested from the peer at requestTime.
@@ -89,31 +82,25 @@ func (d *driveDirectory) newChild(request context.Context, name string, attribut
 	if attributes.Type != apitype.TypeDirectory {
 		out.SetAttrTimeout(timeout)
 		// Only the node that go-fuse already has for identity knows the file's open handles, and it takes precedence.
-		return d.NewInode(request, &driveFile{connection: d.connection}, identity)
+		return d.NewInode(request, &driveFile{system: d.system}, identity)
 	}
 	// The attributes expire at once, so that only a stat of the directory pays for the listing that its mtime needs.
 	if known := d.GetChild(name); known != nil && known.IsDir() {
 		return known
 	}
-	identity.Gen = d.connection.handleCount.Add(1)
-	return d.NewInode(request, &driveDirectory{connection: d.connection, parent: d, name: name}, identity)
+	identity.Gen = d.system.directoryCount.Add(1)
+	return d.NewInode(request, &driveDirectory{system: d.system, parent: d, name: name}, identity)
 }
 
 // Lookup implements fs.NodeLookuper.
 func (d *driveDirectory) Lookup(request context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	remotePath, unlock := d.lockPath(name)
 	defer unlock()
-	return d.lookUpPath(request, name, remotePath, out)
-}
-
-func (d *driveDirectory) lookUpPath(request context.Context, name, remotePath string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	if len(name) > maxNameLength {
 		return nil, syscall.ENAMETOOLONG
 	}
 	requestTime := time.Now()
-	attributes, errno := driveRequest[drive.Target, drive.Attributes]{
-		method: "Stat", argument: drive.Target{Path: remotePath}, subject: remotePath, interrupted: request.Done(),
-	}.send(d.connection)
+	attributes, errno := d.system.drive.Stat(request, drive.Target{Path: remotePath})
 	if errno != 0 {
 		return nil, errno
 	}
@@ -126,32 +113,11 @@ func (d *driveDirectory) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.A
 	defer d.mutex.Unlock()
 	remotePath, unlock := d.lockPath("")
 	defer unlock()
-	// The directory exists whether or not it can be listed, so a stat makes one attempt.
-	generation, requestTime := uint64(0), time.Now()
-	if _, err := (driveRequest[struct{}, uint64]{method: "GetGeneration"}).attempt(d.connection, &generation); err == nil && generation != d.generation {
-		var page drive.Page
-		if _, err := (driveRequest[drive.ListRequest, drive.Page]{method: "List", argument: drive.ListRequest{Path: remotePath}}).attempt(d.connection, &page); err == nil {
-			d.times, d.generation = d.times.recordDigest(computePageDigest(page), requestTime), page.Generation
-		}
-	}
-	modTime := d.times.modTime
-	if modTime.IsZero() {
-		modTime = d.connection.system.startTime
-	}
+	d.times = d.system.drive.ObserveDirectory(remotePath, d.times)
+	modTime := cmp.Or(d.times.ModTime, d.system.startTime)
 	fillAttributes(&out.Attr, apitype.Entry{Type: apitype.TypeDirectory, ModTime: modTime})
 	out.SetTimeout(driveTimeout)
 	return 0
-}
-
-// computePageDigest is computeListingDigest for a page whose order varies.
-func computePageDigest(page drive.Page) (digest uint64) {
-	if page.NextCursor != "" {
-		return 0
-	}
-	for _, entry := range page.Entries {
-		digest += hashFields(entry.Name, strconv.FormatUint(entry.FileID, 16))
-	}
-	return digest | 1
 }
 
 // checkOwner refuses to give an entry to another user or group.
@@ -174,7 +140,7 @@ func (d *driveDirectory) Setattr(request context.Context, _ fs.FileHandle, in *f
 	if modTime, isSet := in.GetMTime(); isSet {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.times.modTime = modTime
+		d.times.ModTime = modTime
 		out.SetTimes(&modTime, &modTime, &modTime)
 	}
 	return errno
@@ -182,12 +148,12 @@ func (d *driveDirectory) Setattr(request context.Context, _ fs.FileHandle, in *f
 
 // Statfs implements fs.NodeStatfser.
 func (d *driveDirectory) Statfs(request context.Context, out *fuse.StatfsOut) syscall.Errno {
-	return d.connection.fillUsage(request, out)
+	return d.system.fillUsage(request, out)
 }
 
-func (c *driveConnection) fillUsage(request context.Context, out *fuse.StatfsOut) syscall.Errno {
+func (s *fileSystem) fillUsage(request context.Context, out *fuse.StatfsOut) syscall.Errno {
 	const unit = 4096
-	usage, errno := driveRequest[struct{}, drive.Usage]{method: "GetUsage", interrupted: request.Done()}.send(c)
+	usage, errno := s.drive.GetUsage(request)
 	free := uint64(usage.FreeBytes) / unit
 	*out = fuse.StatfsOut{Bsize: unit, Frsize: unit, NameLen: maxNameLength, Blocks: free + uint64(usage.UsedBytes)/unit, Bfree: free, Bavail: free}
 	return errno
@@ -197,20 +163,19 @@ func (c *driveConnection) fillUsage(request context.Context, out *fuse.StatfsOut
 func (d *driveDirectory) Create(request context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	remotePath, unlock := d.lockPath(name)
 	defer unlock()
-	defer d.connection.nameChangeCount.Add(1)
 	// If a file has arrived since the kernel's lookup, ESTALE makes it open that one.
 	open := newOpenRequest(request, drive.Target{Path: remotePath}, flags)
 	open.Creates, open.IsExclusive, open.IsExecutable = true, true, mode&0o100 != 0
 	requestTime := time.Now()
-	handleID, result, errno := d.connection.openHandle(request, open)
+	opened, errno := d.system.drive.Open(request, open, false)
 	if errno == syscall.EEXIST && flags&syscall.O_EXCL == 0 {
 		errno = syscall.ESTALE
 	}
 	if errno != 0 {
 		return nil, nil, 0, errno
 	}
-	child := d.newChild(request, name, result.Attributes, requestTime, out)
-	handle, openFlags := child.Operations().(*driveFile).newHandle(handleID, open, result)
+	child := d.newChild(request, name, opened.Attributes, requestTime, out)
+	handle, openFlags := child.Operations().(*driveFile).newHandle(opened, open.IsWriter)
 	return child, handle, openFlags, 0
 }
 
@@ -219,29 +184,24 @@ func (d *driveDirectory) Mkdir(request context.Context, name string, _ uint32, o
 	remotePath, unlock := d.lockPath(name)
 	defer unlock()
 	d.RmChild(name) // It is a directory that was removed elsewhere, if there is one.
-	return createEntry(request, d, name, driveRequest[string, drive.Attributes]{method: "MakeDirectory", argument: remotePath, subject: remotePath}, out)
+	requestTime := time.Now()
+	attributes, errno := d.system.drive.MakeDirectory(request, remotePath)
+	if errno != 0 {
+		return nil, errno
+	}
+	return d.newChild(request, name, attributes, requestTime, out), 0
 }
 
 // Symlink implements fs.NodeSymlinker.
 func (d *driveDirectory) Symlink(request context.Context, destination, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	remotePath, unlock := d.lockPath(name)
 	defer unlock()
-	argument := drive.SymlinkRequest{Path: remotePath, Destination: destination}
-	return createEntry(request, d, name, driveRequest[drive.SymlinkRequest, drive.Attributes]{method: "MakeSymlink", argument: argument, subject: remotePath}, out)
-}
-
-func createEntry[Argument any](request context.Context, d *driveDirectory, name string, create driveRequest[Argument, drive.Attributes], out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	defer d.connection.nameChangeCount.Add(1)
-	create.interrupted, create.repeatedErrno = request.Done(), syscall.EEXIST
 	requestTime := time.Now()
-	switch attributes, errno := create.send(d.connection); {
-	case errno != 0:
+	attributes, errno := d.system.drive.MakeSymlink(request, drive.SymlinkRequest{Path: remotePath, Destination: destination})
+	if errno != 0 {
 		return nil, errno
-	case attributes.Type == "": // The answer to the first attempt was lost.
-		return d.lookUpPath(request, name, create.subject, out)
-	default:
-		return d.newChild(request, name, attributes, requestTime, out), 0
 	}
+	return d.newChild(request, name, attributes, requestTime, out), 0
 }
 
 // Unlink implements fs.NodeUnlinker.
@@ -257,12 +217,7 @@ func (d *driveDirectory) Rmdir(request context.Context, name string) syscall.Err
 func (d *driveDirectory) removeEntry(request context.Context, name string, isDirectory bool) syscall.Errno {
 	remotePath, unlock := d.lockPath(name)
 	defer unlock()
-	defer d.connection.nameChangeCount.Add(1)
-	_, errno := driveRequest[drive.RemoveRequest, struct{}]{
-		method: "Remove", argument: drive.RemoveRequest{Path: remotePath, IsDirectory: isDirectory}, subject: remotePath,
-		interrupted: request.Done(), repeatedErrno: syscall.ENOENT,
-	}.send(d.connection)
-	return errno
+	return d.system.drive.Remove(request, drive.RemoveRequest{Path: remotePath, IsDirectory: isDirectory})
 }
 
 // Rename implements fs.NodeRenamer.
@@ -270,22 +225,19 @@ func (d *driveDirectory) Rename(request context.Context, name string, newParent 
 	if flags&^renameNoReplace != 0 {
 		return syscall.EINVAL
 	}
-	c, destination := d.connection, newParent.(*driveDirectory)
+	destination := newParent.(*driveDirectory)
 	var moved *driveDirectory
 	if child := d.GetChild(name); child != nil {
 		moved, _ = child.Operations().(*driveDirectory)
 	}
-	pathLock := c.pathMutex.RLocker()
+	pathLock := d.system.pathMutex.RLocker()
 	if moved != nil {
-		pathLock = &c.pathMutex
+		pathLock = &d.system.pathMutex
 	}
 	pathLock.Lock()
 	defer pathLock.Unlock()
-	defer c.nameChangeCount.Add(1)
 	rename := drive.RenameRequest{Source: d.getPathLocked(name), Destination: destination.getPathLocked(newName), IsExclusive: flags != 0}
-	_, errno := driveRequest[drive.RenameRequest, struct{}]{
-		method: "Rename", argument: rename, subject: rename.Source, interrupted: request.Done(), repeatedErrno: syscall.ENOENT,
-	}.send(c)
+	errno := d.system.drive.Rename(request, rename)
 	if errno == 0 && moved != nil {
 		moved.parent, moved.name = destination, newName
 	}
@@ -304,8 +256,7 @@ func (*driveDirectory) Mknod(context.Context, string, uint32, uint32, *fuse.Entr
 
 // Fsync implements fs.NodeFsyncer.
 func (d *driveDirectory) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
-	_, errno := driveRequest[uint64, struct{}]{method: "Sync"}.send(d.connection)
-	return errno
+	return d.system.drive.SyncNames()
 }
 
 // OpendirHandle implements fs.NodeOpendirHandler.
@@ -316,48 +267,38 @@ func (d *driveDirectory) OpendirHandle(context.Context, uint32) (fs.FileHandle, 
 // drivePages implements pageSource.
 type drivePages struct {
 	directory *driveDirectory
-	cursor    string
-	// isListed has the names of all pages so far.
-	isListed map[string]bool
-	// entries has the last page, which was requested at requestTime and nameChangeCount.
-	entries         map[string]drive.Attributes
-	requestTime     time.Time
-	nameChangeCount uint64
+	listing   adapter.Listing
+	// entries has the last page, which was requested at requestTime and changeCount.
+	entries     map[string]drive.Attributes
+	requestTime time.Time
+	changeCount uint64
 }
 
 func (d *driveDirectory) newPages() pageSource {
-	return &drivePages{directory: d, isListed: map[string]bool{}}
+	return &drivePages{directory: d}
 }
 
 func (p *drivePages) restart(bool) pageSource { return p.directory.newPages() }
 
 func (p *drivePages) readNextPage(request context.Context) (entries []fuse.DirEntry, isLast bool, errno syscall.Errno) {
-	c := p.directory.connection
+	system := p.directory.system
 	remotePath, unlock := p.directory.lockPath("")
 	defer unlock()
-	p.requestTime, p.nameChangeCount = time.Now(), c.nameChangeCount.Load()
-	page, errno := driveRequest[drive.ListRequest, drive.Page]{
-		method: "List", argument: drive.ListRequest{Path: remotePath, Cursor: p.cursor}, subject: remotePath, interrupted: request.Done(),
-	}.send(c)
-	if errno == syscall.ENOENT {
-		errno = syscall.ESTALE // The C library would take ENOENT for the end of the listing.
-	}
-	if errno != 0 {
-		return nil, false, errno
-	}
-	p.cursor, p.entries = page.NextCursor, make(map[string]drive.Attributes, len(page.Entries))
-	for _, entry := range page.Entries {
-		if !p.isListed[entry.Name] && c.system.isListable(entry.Name, path.Join(remotePath, entry.Name)) {
-			p.isListed[entry.Name], p.entries[entry.Name] = true, entry
-			entries = append(entries, fuse.DirEntry{Name: entry.Name, Mode: computeMode(convertAttributes(entry)) & syscall.S_IFMT, Ino: entry.InodeNumber})
+	p.requestTime, p.changeCount = time.Now(), system.drive.ChangeCount()
+	page, isLast, errno := p.listing.ReadNextPage(request, system.drive, remotePath)
+	p.entries = make(map[string]drive.Attributes, len(page))
+	for _, entry := range page {
+		if system.isListable(entry.Name, path.Join(remotePath, entry.Name)) {
+			p.entries[entry.Name] = entry
+			entries = append(entries, fuse.DirEntry{Name: entry.Name, Mode: computeMode(adapter.ConvertAttributes(entry)) & syscall.S_IFMT, Ino: entry.InodeNumber})
 		}
 	}
-	return entries, page.NextCursor == "", 0
+	return entries, isLast, errno
 }
 
 // Lookup implements fs.FileLookuper. The page serves it unless a program has changed something since.
 func (p *drivePages) Lookup(request context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	if entry, isListed := p.entries[name]; isListed && p.nameChangeCount == p.directory.connection.nameChangeCount.Load() {
+	if entry, isListed := p.entries[name]; isListed && p.changeCount == p.directory.system.drive.ChangeCount() {
 		return p.directory.newChild(request, name, entry, p.requestTime, out), 0
 	}
 	return p.directory.Lookup(request, name, out)

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/drive"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount/adapter"
 )
 
 // maxWriteSize is the size of the largest request of Linux.
@@ -24,7 +22,7 @@ const maxWriteSize = 1 << 20
 // driveFile is a file or a symlink of the writable mount. Its bytes change only through this inode.
 type driveFile struct {
 	fs.Inode
-	connection *driveConnection
+	system *fileSystem
 	// writeCount rises before each change of the bytes.
 	writeCount atomic.Uint64
 
@@ -62,7 +60,7 @@ func fillReply(attributes drive.Attributes, errno syscall.Errno, out *fuse.AttrO
 func (f *driveFile) Getattr(request context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	target, unlock := f.lockTarget()
 	defer unlock()
-	attributes, errno := driveRequest[drive.Target, drive.Attributes]{method: "Stat", argument: target, subject: target.Path, interrupted: request.Done()}.send(f.connection)
+	attributes, errno := f.system.drive.Stat(request, target)
 	return fillReply(attributes, errno, out)
 }
 
@@ -74,7 +72,6 @@ func (f *driveFile) Setattr(request context.Context, _ fs.FileHandle, in *fuse.S
 	}
 	target, unlock := f.lockTarget()
 	defer unlock()
-	defer f.connection.nameChangeCount.Add(1)
 	size, setsSize := in.GetSize()
 	mode, setsMode := in.GetMode()
 	change := drive.ChangeRequest{Target: target, SetsSize: setsSize, Size: int64(size), SetsExecutable: setsMode, IsExecutable: mode&0o100 != 0}
@@ -84,20 +81,20 @@ func (f *driveFile) Setattr(request context.Context, _ fs.FileHandle, in *fuse.S
 	if setsSize {
 		f.writeCount.Add(1)
 	}
-	attributes, errno := driveRequest[drive.ChangeRequest, drive.Attributes]{method: "Change", argument: change, subject: target.Path, interrupted: request.Done()}.send(f.connection)
+	attributes, errno := f.system.drive.Change(request, change)
 	return fillReply(attributes, errno, out)
 }
 
 // Statfs implements fs.NodeStatfser.
 func (f *driveFile) Statfs(request context.Context, out *fuse.StatfsOut) syscall.Errno {
-	return f.connection.fillUsage(request, out)
+	return f.system.fillUsage(request, out)
 }
 
 // Readlink implements fs.NodeReadlinker.
 func (f *driveFile) Readlink(request context.Context) ([]byte, syscall.Errno) {
 	target, unlock := f.lockTarget()
 	defer unlock()
-	destination, errno := driveRequest[drive.Target, string]{method: "ReadSymlink", argument: target, subject: target.Path, interrupted: request.Done()}.send(f.connection)
+	destination, errno := f.system.drive.ReadSymlink(request, target)
 	return []byte(destination), errno
 }
 
@@ -111,62 +108,40 @@ func newOpenRequest(request context.Context, target drive.Target, flags uint32) 
 
 // Open implements fs.NodeOpener.
 func (f *driveFile) Open(request context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	system := f.connection.system
+	system := f.system
 	target, unlock := f.lockTarget()
 	open, key := newOpenRequest(request, target, flags), newOpenKey(request, target.Path)
 	// After ESTALE the kernel resolves the name again, but only once.
 	open.AcceptsReplaced = system.staleOpens.Remove(key) || !isStaleOpenRetried
-	writeCount := f.writeCount.Load()
-	handleID, result, errno := f.connection.openHandle(request, open)
+	opened, errno := system.drive.Open(request, open, flags&syscall.O_ACCMODE != syscall.O_WRONLY)
 	if unlock(); errno == syscall.ESTALE && !open.AcceptsReplaced {
 		system.staleOpens.Add(key, struct{}{})
 	}
 	if errno != 0 {
 		return nil, 0, errno
 	}
-	handle, openFlags := f.newHandle(handleID, open, result)
-	if result.Content.Ref == "" {
-		return handle, openFlags, 0
-	}
-	entry, content := convertAttributes(result.Attributes), result.Content
-	entry.Claim, entry.Ref, entry.Depth, entry.Complete = content.Claim, content.Ref, content.Depth, content.IsComplete
-	if !entry.Complete && !system.options.IsStreaming && flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-		if errno := system.runRequest(request, target.Path, func(ctx context.Context, api *client.Client) error {
-			return api.FetchContent(ctx, apitype.GetProjectName(target.Path), entry, system.options.Timeout)
-		}); errno != 0 {
-			return nil, 0, cmp.Or(handle.Release(request), errno)
-		}
-	}
-	if !open.IsWriter && target.Path != "" {
-		system.prefetchSequence(target.Path, entry)
-		handle.published, handle.writeCount = newReader(&fileNode{node{system: system, remotePath: target.Path, entry: entry}}), writeCount
-	}
+	handle, openFlags := f.newHandle(opened, open.IsWriter)
 	return handle, openFlags, 0
 }
 
 // newHandle drops the kernel's cache unless that has the file's bytes. It also drops it if a writer may load a
 // published version, because the peer has to see that read.
-func (f *driveFile) newHandle(id uint64, open drive.OpenRequest, result drive.OpenResult) (_ *driveHandle, openFlags uint32) {
+func (f *driveFile) newHandle(opened *adapter.Handle, isWriter bool) (_ *driveHandle, openFlags uint32) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	ref, writeCount := result.Content.Ref, f.writeCount.Load()
-	isCached := ref != "" && ref == f.cachedRef && writeCount == f.cachedWriteCount && !open.IsWriter
+	ref, writeCount := opened.Content.Ref, f.writeCount.Load()
+	isCached := ref != "" && ref == f.cachedRef && writeCount == f.cachedWriteCount && !isWriter
 	if openFlags = fuse.FOPEN_NOFLUSH; isCached || (ref == "" && f.openCount > 0) {
 		openFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	f.cachedRef, f.cachedWriteCount, f.openCount = ref, writeCount, f.openCount+1
-	return &driveHandle{file: f, id: id, remotePath: open.Path}, openFlags
+	return &driveHandle{file: f, opened: opened}, openFlags
 }
 
 // driveHandle is an open file of the writable mount.
 type driveHandle struct {
-	file *driveFile
-	id   uint64
-	// remotePath is the path at the open, for the log.
-	remotePath string
-	// published, if not nil, reads the file with read-ahead for as long as its writeCount is this one.
-	published  *reader
-	writeCount uint64
+	file   *driveFile
+	opened *adapter.Handle
 }
 
 var _ interface {
@@ -176,40 +151,24 @@ var _ interface {
 	fs.FileReleaser
 } = (*driveHandle)(nil)
 
-// Read implements fs.FileReader. Like the other operations on a handle, it ignores interrupts.
-func (h *driveHandle) Read(request context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	if h.published != nil && h.file.writeCount.Load() == h.writeCount {
-		return h.published.Read(request, buffer, offset)
-	}
-	read := drive.ReadRequest{HandleID: h.id, Offset: offset, Length: int64(len(buffer))}
-	data, errno := driveRequest[drive.ReadRequest, []byte]{method: "Read", argument: read, subject: h.remotePath}.send(h.file.connection)
-	return fuse.ReadResultData(data), errno
+// Read implements fs.FileReader.
+func (h *driveHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	length, errno := h.opened.ReadAt(buffer, offset)
+	return fuse.ReadResultData(buffer[:length]), errno
 }
 
 // Write implements fs.FileWriter.
 func (h *driveHandle) Write(_ context.Context, data []byte, offset int64) (uint32, syscall.Errno) {
-	c := h.file.connection
 	h.file.writeCount.Add(1)
-	defer c.nameChangeCount.Add(1)
-	write := drive.WriteRequest{HandleID: h.id, Offset: offset, Data: data}
-	if _, errno := (driveRequest[drive.WriteRequest, struct{}]{method: "Write", argument: write, subject: h.remotePath}).send(c); errno != 0 {
-		return 0, errno
-	}
-	return uint32(len(data)), 0
+	return uint32(len(data)), h.opened.WriteAt(data, offset)
 }
 
 // Fsync implements fs.FileFsyncer.
-func (h *driveHandle) Fsync(context.Context, uint32) syscall.Errno {
-	_, errno := driveRequest[uint64, struct{}]{method: "Sync", argument: h.id, subject: h.remotePath}.send(h.file.connection)
-	return errno
-}
+func (h *driveHandle) Fsync(context.Context, uint32) syscall.Errno { return h.opened.Sync() }
 
 // Release implements fs.FileReleaser. It follows the last close of the descriptor and the end of its mappings.
-func (h *driveHandle) Release(request context.Context) syscall.Errno {
-	if h.published != nil {
-		_ = h.published.Release(request) // It never fails.
-	}
-	h.file.connection.releaseHandle(h.id, h.remotePath)
+func (h *driveHandle) Release(context.Context) syscall.Errno {
+	h.opened.Release()
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.file.openCount--

@@ -74,9 +74,11 @@ func (r *modelRun) generateOperation() modelOperation {
 	onPath := func(verb, path string, apply func(root, path string) error) modelOperation {
 		return modelOperation{verb + " " + path, func(m *modelTree) (string, error) { return "", apply(m.root, filepath.Join(m.root, path)) }}
 	}
+	// libfuse passes on no request for a file that has lost its name.
+	isUnreachable := isAdapter(adapterWinFsp) && r.plain.files[index] != nil && isUnlinked(r.plain.files[index])
 	onFile := func(verb string, apply func(*os.File) (string, error)) modelOperation {
 		return modelOperation{fmt.Sprint(verb, " file ", index, " at ", offset), func(m *modelTree) (string, error) {
-			if m.files[index] == nil {
+			if m.files[index] == nil || isUnreachable {
 				return "", nil
 			}
 			return apply(m.files[index])
@@ -118,6 +120,11 @@ func (r *modelRun) generateOperation() modelOperation {
 		return onPath("remove recursively", existing, func(_, path string) error { return os.RemoveAll(path) })
 	}
 	return operations[r.random.IntN(len(operations))]
+}
+
+func isUnlinked(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
 }
 
 func getErrno(err error) syscall.Errno {
@@ -225,7 +232,7 @@ func TestRandomOperationsMatchAPlainDirectory(t *testing.T) {
 			r.closeFiles()
 			_, err := r.UpdateNetworkSettings(t.Context(), apitype.NetworkUpdate{Paused: new(false)})
 			testutil.RequireNoError(t, err)
-			published, _ := startMount(t, other, mount.Options{Timeout: longTimeout})
+			published, _ := startMount(t, other, mount.Options{IsWritable: !isAdapter(""), Timeout: longTimeout})
 			testutil.WaitUntil(t, func() error { return r.compareTrees(published, true) })
 			testutil.RequireNoError(t, r.compareTrees(r.film, false))
 		})

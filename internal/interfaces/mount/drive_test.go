@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -271,7 +273,11 @@ func TestIncomingVersionChangesNoOpenFile(t *testing.T) {
 	reader, writer := d.openLocal("cut.prj", os.O_RDONLY), d.openLocal("cut.prj", os.O_RDWR)
 	waitForPublished(t, other, "cut.prj", "first")
 	other.WriteFile("film/cut.prj", "from elsewhere")
-	d.waitForLocal("cut.prj", "from elsewhere")
+	if waitForPublished(t, d.Server, "cut.prj", "from elsewhere"); isAdapter(adapterWinFsp) {
+		d.waitForLocal("cut.prj", "first") // The name keeps its file while that is open.
+	} else {
+		d.waitForLocal("cut.prj", "from elsewhere")
+	}
 	requireRange(t, "first", reader, 0, 100)
 	writeAt(t, writer, "F", 0)
 	requireRange(t, "First", reader, 0, 100)
@@ -303,8 +309,9 @@ func TestPartialWriteOnAFollowerHasTheTreeOfPut(t *testing.T) {
 	d := mountDrive(t, follower)
 	file := d.openLocal("clip", os.O_WRONLY)
 	writeAt(t, file, "timecode", 3<<20)
+	testutil.RequireNoError(t, file.Sync())
 	keeper.Stop()
-	testutil.RequireNoError(t, errors.Join(file.Sync(), file.Close()))
+	testutil.RequireNoError(t, file.Close())
 	testutil.RequireEqual(t, true, isClipComplete(t, follower))
 	keeper = keeper.Restart()
 	expected := content[:3<<20] + "timecode" + content[3<<20+8:]
@@ -319,9 +326,12 @@ func TestPartialChangeIsRefusedWhileNoDeviceSendsTheRest(t *testing.T) {
 	d := &testDrive{Server: follower, t: t, film: film}
 	file := d.openLocal("clip", os.O_WRONLY)
 	_, err := file.WriteAt([]byte("timecode"), 100)
+	if isAdapter(adapterNFS) {
+		err = file.Sync() // The client buffers writes.
+	}
 	testutil.RequireErrorIs(t, syscall.EIO, err)
 	testutil.RequireErrorIs(t, syscall.EIO, file.Truncate(100))
-	testutil.RequireNoError(t, file.Close())
+	file.Close() // The client of NFS repeats the error.
 	d.writeLocal("clip", "replacement")
 	testutil.WaitUntil(t, func() error {
 		if actual := countVersions(t, follower, "clip"); actual != 2 {
@@ -350,14 +360,17 @@ func TestLockedFileRefusesChanges(t *testing.T) {
 func TestUnsupportedCallsGetTheUsualErrno(t *testing.T) {
 	d, _ := startDrive(t)
 	d.runScript("echo content > file; mkdir directory a.fcpbundle")
-	path := d.getPath("file")
+	path, invalidNameErrno := d.getPath("file"), syscall.EINVAL
+	if isAdapter(adapterNFS) {
+		invalidNameErrno = syscall.EIO
+	}
 	for _, test := range []struct{ expected, actual error }{
 		{syscall.EPERM, os.Link(path, path+"2")},
 		{syscall.EPERM, syscall.Mkfifo(path+"2", 0o644)},
 		{syscall.EPERM, os.Chown(path, os.Getuid()+1, -1)},
 		{syscall.EPERM, os.Mkdir(d.getPath("../project"), 0o755)},
 		{syscall.ENOTSUP, syscall.Setxattr(path, "user.name", nil, 0)},
-		{syscall.EINVAL, os.WriteFile(path+"\xff", nil, 0o644)},
+		{invalidNameErrno, os.WriteFile(path+"\xff", nil, 0o644)},
 		{syscall.EFBIG, os.Truncate(path, 1<<50)},
 		{syscall.EXDEV, os.Rename(d.getPath("directory"), d.getPath("a.fcpbundle/directory"))},
 	} {
@@ -365,4 +378,48 @@ func TestUnsupportedCallsGetTheUsualErrno(t *testing.T) {
 	}
 	options := mount.Options{IsWritable: true, Timeout: longTimeout, Logger: slog.New(slog.DiscardHandler), Connect: func() (*client.Client, error) { return d.Client, nil }}
 	testutil.RequireErrorText(t, "it has one already", mount.Serve(t.Context(), t.TempDir(), options, func() { t.Error("a second writable mount has succeeded") }))
+}
+
+func TestRangeLocksExcludeEachOther(t *testing.T) {
+	d, _ := startDrive(t)
+	first, second := d.openLocal("file", os.O_CREATE|os.O_RDWR), d.openLocal("file", os.O_RDWR)
+	for _, step := range []struct {
+		file          *os.File
+		kind          int16
+		start, length int64
+		expected      error
+	}{
+		{first, unix.F_WRLCK, 0, 0, nil}, {second, unix.F_RDLCK, 1 << 40, 1, syscall.EAGAIN},
+		{first, unix.F_UNLCK, 10, 10, nil}, {second, unix.F_WRLCK, 10, 11, syscall.EAGAIN}, {second, unix.F_WRLCK, 10, 10, nil},
+		{first, unix.F_RDLCK, 0, 10, nil}, {second, unix.F_RDLCK, 0, 10, nil}, {first, unix.F_WRLCK, 0, 1, syscall.EAGAIN},
+	} {
+		actual := unix.FcntlFlock(step.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: step.kind, Start: step.start, Len: step.length})
+		testutil.RequireErrorIs(t, step.expected, actual)
+	}
+	testutil.RequireNoError(t, second.Close())
+	testutil.WaitUntil(t, func() error { return unix.FcntlFlock(first.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}) })
+}
+
+func TestLargeDirectoryOfTheDriveIsListedOnce(t *testing.T) {
+	d, _ := startDrive(t)
+	var expected, files []string
+	for number := range 1100 {
+		expected = append(expected, fmt.Sprintf("frame%04d", number))
+		files = append(files, expected[number], "")
+	}
+	d.ImportFiles("film", files...)
+	d.writeLocal("swap.tmp", "local")
+	testutil.RequireEqual(t, append(expected, "swap.tmp"), listNames(t, d.film))
+}
+
+func TestFilesOfTheOperatingSystemStayOnTheDriveAndBlockNothing(t *testing.T) {
+	d, other := startDrive(t)
+	d.runScript("mkdir day; echo a > .DS_Store; echo b > ._clip; echo c > day/Thumbs.db; echo footage > clip")
+	waitForPublished(t, other, "clip", "footage\n")
+	_, err := d.Delete(t.Context(), "film/day", client.DeleteOptions{Recursive: true})
+	testutil.RequireNoError(t, err)
+	d.SyncProjects()
+	testutil.RequireEqual(t, []string{"footage\n"}, listPublished(t, d.Server))
+	d.waitForLocal("._clip", "b\n")
+	testutil.RequireNoError(t, d.Node.Retention().CheckPublished(d.Node.Catalog().ListSubscribedProjects()[0].ID))
 }

@@ -76,9 +76,9 @@ func (c *entryCache) followEvents(ctx context.Context, api *client.Client) error
 
 // watchChanges runs followEvents until the file system is unmounted.
 func (s *fileSystem) watchChanges() {
-	for ctx := s.tasks.Context(); ctx.Err() == nil; {
+	for ctx := s.Context(); ctx.Err() == nil; {
 		// Without events every lookup goes to the peer, and reports its own error.
-		_ = s.callPeer(ctx, func(api *client.Client) error { return s.listed.followEvents(ctx, api) })
+		_ = s.CallPeer(ctx, func(api *client.Client) error { return s.listed.followEvents(ctx, api) })
 		_ = timing.Sleep(ctx, resubscribeDelay) // The loop condition checks ctx.
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount/adapter"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
@@ -49,12 +50,12 @@ func (f *fileNode) Open(request context.Context, flags uint32) (fs.FileHandle, u
 		errno = f.rejectStaleOpen(request, isCurrent)
 	}
 	if errno == 0 && isCurrent {
-		f.system.prefetchSequence(f.remotePath, current)
+		f.system.PrefetchSequence(f.remotePath, current)
 	}
-	if isComplete := isCurrent && current.Complete; errno == 0 && !isComplete && !f.system.options.IsStreaming {
-		errno = f.system.runRequest(request, f.remotePath, func(ctx context.Context, api *client.Client) error {
-			return api.FetchContent(ctx, apitype.GetProjectName(f.remotePath), f.entry, f.system.options.Timeout)
-		})
+	if errno == 0 {
+		entry := f.entry
+		entry.Complete = isCurrent && current.Complete
+		errno = f.system.PrepareOpen(request, f.remotePath, entry)
 	}
 	if errno == 0 {
 		errno = f.rejectUnlinkedSidecar(request)
@@ -62,7 +63,7 @@ func (f *fileNode) Open(request context.Context, flags uint32) (fs.FileHandle, u
 	if errno != 0 {
 		return nil, 0, errno
 	}
-	return newReader(f), fuse.FOPEN_KEEP_CACHE, 0
+	return publishedHandle{f.system.NewReader(f.remotePath, f.entry)}, fuse.FOPEN_KEEP_CACHE, 0
 }
 
 // rejectUnlinkedSidecar fails for a log or a journal that may belong to another version of the database beside it, which
@@ -75,7 +76,7 @@ func (f *fileNode) rejectUnlinkedSidecar(request context.Context) syscall.Errno 
 	if database, errno := f.system.getEntry(request, databasePath); errno != 0 || database.Type != apitype.TypeFile || !sqlitefile.IsDatabaseSize(database.Size) {
 		return 0
 	}
-	return f.system.runRequest(request, f.remotePath, func(ctx context.Context, api *client.Client) error {
+	return f.system.RunRequest(request, f.remotePath, func(ctx context.Context, api *client.Client) error {
 		database, err := api.OpenFile(ctx, databasePath, client.ReadOptions{Length: 1, Wait: f.system.options.Timeout})
 		if errors.Is(err, apitype.CodeConflict) {
 			return errors.New(err.Error()) // The code would give ENOENT.
@@ -104,8 +105,8 @@ func (f *fileNode) Readlink(request context.Context) (target []byte, errno sysca
 	if f.entry.Size >= unix.PathMax {
 		return nil, syscall.ENAMETOOLONG
 	}
-	errno = f.system.runRequest(request, f.remotePath, func(ctx context.Context, api *client.Client) error {
-		stream, err := f.openRange(ctx, api, 0, f.entry.Size)
+	errno = f.system.RunRequest(request, f.remotePath, func(ctx context.Context, api *client.Client) error {
+		stream, err := f.system.OpenRange(ctx, api, f.remotePath, f.entry, 0, f.entry.Size)
 		if err != nil {
 			return err
 		}
@@ -116,7 +117,22 @@ func (f *fileNode) Readlink(request context.Context) (target []byte, errno sysca
 	return target, errno
 }
 
-func (f *fileNode) openRange(ctx context.Context, api *client.Client, start, end int64) (io.ReadCloser, error) {
-	options := client.ContentOptions{Offset: start, Length: end - start, IdleTimeout: f.system.options.Timeout, Stream: f.system.options.IsStreaming}
-	return api.OpenContent(ctx, apitype.GetProjectName(f.remotePath), f.entry, options)
+// publishedHandle is an open file of the read-only mount.
+type publishedHandle struct{ reader *adapter.Reader }
+
+var _ interface {
+	fs.FileReader
+	fs.FileReleaser
+} = publishedHandle{}
+
+// Read implements fs.FileReader.
+func (h publishedHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	length, errno := h.reader.ReadAt(buffer, offset)
+	return fuse.ReadResultData(buffer[:length]), errno
+}
+
+// Release implements fs.FileReleaser.
+func (h publishedHandle) Release(context.Context) syscall.Errno {
+	h.reader.Close()
+	return 0
 }

@@ -27,6 +27,9 @@ const (
 // startMount returns the directory of the project "film" in a new mount, and a function that unmounts it.
 func startMount(t testing.TB, server *apitest.Server, options mount.Options) (projectDirectory string, unmount func()) {
 	t.Helper()
+	if !options.IsWritable {
+		requireReadOnlyMount(t)
+	}
 	mountPoint, peerDirectory := filepath.Join(t.TempDir(), "mount"), server.Node.Options.Directory
 	if options.Connect == nil {
 		options.Connect = func() (*client.Client, error) { return client.Open(peerDirectory) }
@@ -34,7 +37,9 @@ func startMount(t testing.TB, server *apitest.Server, options mount.Options) (pr
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	ctx, cancel := context.WithCancel(t.Context())
 	results := make(chan error)
-	go func() { results <- mount.Serve(ctx, mountPoint, options, func() { results <- nil }) }()
+	go func() {
+		results <- adapters[os.Getenv(adapterVariable)](ctx, t, mountPoint, options, func() { results <- nil })
+	}()
 	unmount = sync.OnceFunc(func() {
 		cancel()
 		if err := <-results; err != nil {
@@ -48,6 +53,7 @@ func startMount(t testing.TB, server *apitest.Server, options mount.Options) (pr
 
 // startKeeper marks the test as parallel and mounts the only peer of a mesh.
 func startKeeper(t *testing.T, options mount.Options) (server *apitest.Server, projectDirectory string) {
+	requireReadOnlyMount(t)
 	t.Parallel()
 	server = apitest.StartMesh(t, 1)[0]
 	projectDirectory, _ = startMount(t, server, options)

@@ -1,4 +1,5 @@
-// Package mount serves the subscribed projects of a peer as a FUSE file system. The peer can restart under open files.
+// Package mount serves the subscribed projects of a peer as a file system. The peer can restart under open files.
+// This package has the adapter for go-fuse, and its subpackages those for NFS and WinFsp.
 //
 // The read-only mount is a client of the HTTP API and keeps no state there. A kernel inode is one immutable version of a
 // file, or one path of a directory. An edit makes the name resolve to another kernel inode with the same inode number. The
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount/adapter"
 )
 
 // DefaultTimeout is the default of Options.Timeout.
@@ -24,10 +26,16 @@ type Options struct {
 	Connect func() (*client.Client, error)
 	// IsWritable mounts the peer's drive, which only one mount can have.
 	IsWritable bool
+	// UsesMacFUSE serves the drive on macOS through macFUSE instead of NFS.
+	UsesMacFUSE bool
 	// IsStreaming lets a file be opened, and its verified ranges be read, while it is incomplete.
 	IsStreaming bool
 	// Timeout is how long the peer may be unavailable, or a fetch receive nothing, before an operation fails.
 	Timeout time.Duration
 	// Logger gets the cause of every EIO and ENOSPC.
 	Logger *slog.Logger
+}
+
+func (o Options) newPeer() *adapter.Peer {
+	return adapter.NewPeer(adapter.Options{Connect: o.Connect, IsStreaming: o.IsStreaming, Timeout: o.Timeout, Logger: o.Logger})
 }

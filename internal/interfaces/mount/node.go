@@ -15,6 +15,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount/adapter"
 )
 
 const (
@@ -88,13 +89,13 @@ func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 
 // Statfs implements fs.NodeStatfser.
 func (n *node) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
-	*out = fuse.StatfsOut{Bsize: blockSize, Frsize: sectorSize, NameLen: maxNameLength}
+	*out = fuse.StatfsOut{Bsize: adapter.BlockSize, Frsize: sectorSize, NameLen: maxNameLength}
 	return 0
 }
 
 // getEntry returns the current entry at remotePath, without children.
 func (s *fileSystem) getEntry(request context.Context, remotePath string) (entry apitype.Entry, errno syscall.Errno) {
-	errno = s.runRequest(request, remotePath, func(ctx context.Context, api *client.Client) (err error) {
+	errno = s.RunRequest(request, remotePath, func(ctx context.Context, api *client.Client) (err error) {
 		entry, err = api.GetEntry(ctx, remotePath, client.ListOptions{Limit: 1})
 		return err
 	})

@@ -1,4 +1,4 @@
-//go:build !linux && !darwin
+//go:build !linux && !darwin && !windows
 
 package mount
 
@@ -10,7 +10,7 @@ import (
 
 // Serve fails, because this system has no FUSE.
 func Serve(context.Context, string, Options, func()) error {
-	return fmt.Errorf(`mount needs Linux or macOS and is not available on %s; use "pmesh folder add" or "pmesh get"`, runtime.GOOS)
+	return fmt.Errorf(`mount needs Linux, macOS or Windows and is not available on %s; use "pmesh folder add" or "pmesh get"`, runtime.GOOS)
 }
 
 // IsMounted is false, because this system has no mount.

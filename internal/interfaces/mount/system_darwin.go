@@ -1,6 +1,17 @@
 package mount
 
-import "golang.org/x/sys/unix"
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount/nfs"
+)
 
 const (
 	fuseRequirement    = "macFUSE"
@@ -18,4 +29,66 @@ func getProgramName(processID uint32) string {
 		return ""
 	}
 	return unix.ByteSliceToString(info.Proc.P_comm[:])
+}
+
+// Serve mounts the file system on the empty directory mountPoint, which it creates if necessary, and
+// calls onMounted. It returns once another program has unmounted it, or it has done so because ctx ended.
+func Serve(ctx context.Context, mountPoint string, options Options, onMounted func()) error {
+	if isAbandonedNFSMount(mountPoint) {
+		_ = detachMount(mountPoint) // prepareMountPoint reports a mount that stays.
+	}
+	mountPoint, err := prepareMountPoint(mountPoint)
+	if err != nil {
+		return err
+	}
+	if !options.IsWritable || options.UsesMacFUSE {
+		return serveFUSE(ctx, mountPoint, options, onMounted)
+	}
+	// Only the user can enter the directory.
+	directory, err := os.MkdirTemp("", "pmesh-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	socketPath := filepath.Join(directory, "nfs")
+	listener, err := net.Listen("unix", socketPath)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	return serveNFS(ctx, mountPoint, options, listener, func() error { return nfs.Mount(socketPath, mountPoint) }, onMounted)
+}
+
+// findMount reads the table of mounts, which asks no file system. It returns nil if path is no mount point.
+func findMount(path string) *unix.Statfs_t {
+	count, _ := unix.Getfsstat(nil, unix.MNT_NOWAIT) // It fails only for an invalid buffer.
+	mounts := make([]unix.Statfs_t, count+1)
+	count, _ = unix.Getfsstat(mounts, unix.MNT_NOWAIT)
+	parent, _ := filepath.EvalSymlinks(filepath.Dir(path)) // An absent parent has no mount.
+	index := slices.IndexFunc(mounts[:count], func(mounted unix.Statfs_t) bool {
+		return unix.ByteSliceToString(mounted.Mntonname[:]) == filepath.Join(parent, filepath.Base(path))
+	})
+	if index < 0 {
+		return nil
+	}
+	return &mounts[index]
+}
+
+func isInMountTable(mountPoint string) bool { return findMount(mountPoint) != nil }
+
+// isAbandonedNFSMount reports whether a mount that was killed is still at path. Any access to it would hang.
+func isAbandonedNFSMount(path string) bool {
+	mounted := findMount(path)
+	if mounted == nil {
+		return false
+	}
+	socketPath, isOwn := strings.CutPrefix(unix.ByteSliceToString(mounted.Mntfromname[:]), nfs.SourcePrefix)
+	if !isOwn {
+		return false
+	}
+	connection, err := net.Dial("unix", socketPath)
+	if err == nil {
+		connection.Close()
+	}
+	return err != nil
 }

@@ -1,11 +1,14 @@
 package mount
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -43,4 +46,22 @@ func findFusermount() string {
 func getProgramName(threadID uint32) string {
 	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", threadID)) // The caller may be in another PID namespace.
 	return program[strings.LastIndexByte(program, '/')+1:]
+}
+
+// Serve mounts the file system on the empty directory mountPoint, which it creates if necessary, and
+// calls onMounted. It returns once another program has unmounted it, or it has done so because ctx ended.
+func Serve(ctx context.Context, mountPoint string, options Options, onMounted func()) error {
+	mountPoint, err := prepareMountPoint(mountPoint)
+	if err != nil {
+		return err
+	}
+	return serveFUSE(ctx, mountPoint, options, onMounted)
+}
+
+// isAbandonedNFSMount is false, because only the tests mount the drive over NFS here.
+func isAbandonedNFSMount(string) bool { return false }
+
+func isInMountTable(mountPoint string) bool {
+	mounts, err := procfs.GetMounts()
+	return err != nil || slices.ContainsFunc(mounts, func(mounted *procfs.MountInfo) bool { return mounted.MountPoint == mountPoint })
 }

@@ -14,6 +14,10 @@ import (
 // MaxTemporaryAge is the time from its last write within which a file that is renamed over another counts as temporary.
 const MaxTemporaryAge = time.Minute
 
+// SystemFilePatterns match, separated by spaces, what operating systems create and can create again. Such files are not
+// published, and are deleted with their directory.
+const SystemFilePatterns = ".DS_Store ._* .localized Icon[\r] Thumbs.db ehthumbs.db [Dd]esktop.ini .directory"
+
 // ListTemporaryPatterns returns the names of applications' temporary and lock files, which are not published.
 // Each pattern has one meaning in gitignore syntax and for path.Match.
 func ListTemporaryPatterns() []string {

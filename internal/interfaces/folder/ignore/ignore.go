@@ -19,8 +19,6 @@ const (
 	// MaxFileSize is the limit of that file in bytes.
 	MaxFileSize = 1 << 20
 
-	// systemFilePatterns match what operating systems create and can create again. They are deleted with their directory.
-	systemFilePatterns = ".DS_Store ._* .localized Icon[\r] Thumbs.db ehthumbs.db [Dd]esktop.ini .directory"
 	// systemDirectoryPatterns match the directories that operating systems and NAS servers keep on a drive.
 	systemDirectoryPatterns = ".Spotlight-V100 .fseventsd .Trashes .TemporaryItems .DocumentRevisions-V100 .Trash-* lost+found $RECYCLE.BIN " +
 		"System?Volume?Information .AppleDouble @eaDir [#]recycle @Recycle .@__thumb"
@@ -28,7 +26,7 @@ const (
 
 // ListSystemPatterns returns the default patterns for the files and directories of operating systems, in gitignore syntax.
 func ListSystemPatterns() []string {
-	return strings.Split(systemFilePatterns+" "+systemDirectoryPatterns, " ")
+	return strings.Split(saverule.SystemFilePatterns+" "+systemDirectoryPatterns, " ")
 }
 
 // textSeparator cannot occur in a valid rule file.
@@ -52,7 +50,7 @@ func JoinTexts(texts []string) string {
 // Parse returns the rules for the text of a rule file. They have the meaning that git gives them in
 // the .gitignore of a repository's root, after the defaults.
 func Parse(text string) *Rules {
-	rules := &Rules{systemFiles: parseRules(strings.Split(systemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " "))}
+	rules := &Rules{systemFiles: parseRules(strings.Split(saverule.SystemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " "))}
 	for fileText := range strings.SplitSeq(text, textSeparator) {
 		rules.addWarnings(splitLines(fileText))
 		rules.files = append(rules.files, parseRules(slices.Concat(ListSystemPatterns(), saverule.ListTemporaryPatterns(), splitLines(fileText))))

@@ -1,6 +1,4 @@
-//go:build linux || darwin
-
-package mount
+package adapter
 
 import (
 	"context"
@@ -39,17 +37,17 @@ type sequence struct {
 	readAheadCount, workerCount         int
 }
 
-// prefetchSequence fetches the following frames if the previous open in the sequence of remotePath was of a frame just before it.
-func (s *fileSystem) prefetchSequence(remotePath string, entry apitype.Entry) {
+// PrefetchSequence fetches the following frames if the previous open in the sequence of remotePath was of a frame just before it.
+func (p *Peer) PrefetchSequence(remotePath string, entry apitype.Entry) {
 	match := framePattern.FindStringSubmatch(remotePath)
 	if match == nil || entry.Size == 0 || entry.Size > maxFrameSize {
 		return
 	}
 	number, _ := strconv.Atoi(match[2]) // framePattern admits only digits.
 	key := sequenceKey{match[1], match[3]}
-	state, isKnown := s.sequences.Get(key)
+	state, isKnown := p.sequences.Get(key)
 	if !isKnown {
-		s.sequences.Add(key, &sequence{openedNumber: number})
+		p.sequences.Add(key, &sequence{openedNumber: number})
 		return
 	}
 	state.mutex.Lock()
@@ -68,10 +66,10 @@ func (s *fileSystem) prefetchSequence(remotePath string, entry apitype.Entry) {
 	state.readAheadCount = min(max(2*state.readAheadCount, minFrameReadAhead), maxFrameReadAhead, int(maxFrameReadAheadSize/entry.Size))
 	state.nextNumber, state.endNumber = max(state.nextNumber, number+1), number+1+state.readAheadCount
 	for ; state.workerCount < min(maxFrameFetchCount, state.endNumber-state.nextNumber); state.workerCount++ {
-		s.tasks.Go(func() {
+		p.tasks.Go(func() {
 			for next, isPresent := state.takeNumber(); isPresent; next, isPresent = state.takeNumber() {
 				// The open of the frame reports any error.
-				_ = s.fetchFrame(s.tasks.Context(), fmt.Sprintf("%s%0*d%s", key.prefix, len(match[2]), next, key.suffix))
+				_ = p.fetchFrame(p.tasks.Context(), fmt.Sprintf("%s%0*d%s", key.prefix, len(match[2]), next, key.suffix))
 			}
 		})
 	}
@@ -89,8 +87,8 @@ func (q *sequence) takeNumber() (number int, isPresent bool) {
 	return q.nextNumber - 1, true
 }
 
-func (s *fileSystem) fetchFrame(ctx context.Context, remotePath string) error {
-	api, err := s.getClient()
+func (p *Peer) fetchFrame(ctx context.Context, remotePath string) error {
+	api, err := p.GetClient()
 	if err != nil {
 		return err
 	}
@@ -98,5 +96,5 @@ func (s *fileSystem) fetchFrame(ctx context.Context, remotePath string) error {
 	if err != nil || entry.Complete || entry.Type != apitype.TypeFile || entry.Size > maxFrameSize {
 		return err
 	}
-	return api.FetchContent(ctx, apitype.GetProjectName(remotePath), entry, s.options.Timeout)
+	return api.FetchContent(ctx, apitype.GetProjectName(remotePath), entry, p.options.Timeout)
 }

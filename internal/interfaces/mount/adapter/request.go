@@ -1,6 +1,4 @@
-//go:build linux || darwin
-
-package mount
+package adapter
 
 import (
 	"context"
@@ -30,11 +28,11 @@ var errPeerStalled = errors.New("the peer accepts connections but does not answe
 
 // watchPeer returns a context that ends with the cause errPeerStalled if the peer stops answering. A request has no
 // deadline of its own, because it may wait for as long as content arrives. The caller calls stop.
-func (s *fileSystem) watchPeer(parent context.Context) (ctx context.Context, stop func()) {
+func (p *Peer) watchPeer(parent context.Context) (ctx context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
-	s.tasks.Go(func() {
+	p.tasks.Go(func() {
 		for timing.Sleep(ctx, probeInterval) == nil {
-			if s.isPeerStalled(ctx) {
+			if p.isPeerStalled(ctx) {
 				cancel(errPeerStalled)
 			}
 		}
@@ -43,40 +41,41 @@ func (s *fileSystem) watchPeer(parent context.Context) (ctx context.Context, sto
 }
 
 // isPeerStalled is false for a peer that is down, which the request notices itself.
-func (s *fileSystem) isPeerStalled(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, max(s.options.Timeout, minProbeTimeout))
+func (p *Peer) isPeerStalled(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, max(p.options.Timeout, minProbeTimeout))
 	defer cancel()
-	api, err := s.getClient()
+	api, err := p.GetClient()
 	if err == nil {
 		_, err = api.GetStatus(ctx)
 	}
 	return errors.Is(err, context.DeadlineExceeded)
 }
 
-func (s *fileSystem) getClient() (api *client.Client, err error) {
-	s.clientMutex.Lock()
-	defer s.clientMutex.Unlock()
-	if s.client == nil {
-		s.client, err = s.options.Connect()
+// GetClient connects unless the last client still works.
+func (p *Peer) GetClient() (api *client.Client, err error) {
+	p.clientMutex.Lock()
+	defer p.clientMutex.Unlock()
+	if p.client == nil {
+		p.client, err = p.options.Connect()
 	}
-	return s.client, err
+	return p.client, err
 }
 
-func (s *fileSystem) disconnectClient() {
-	s.clientMutex.Lock()
-	defer s.clientMutex.Unlock()
-	if s.client != nil {
-		s.client.Close()
-		s.client = nil
+func (p *Peer) disconnectClient() {
+	p.clientMutex.Lock()
+	defer p.clientMutex.Unlock()
+	if p.client != nil {
+		p.client.Close()
+		p.client = nil
 	}
 }
 
-// callPeer calls send, and repeats it for up to Options.Timeout while the peer is down or catching up.
-func (s *fileSystem) callPeer(ctx context.Context, send func(*client.Client) error) error {
+// CallPeer calls send, and repeats it for up to Options.Timeout while the peer is down or catching up.
+func (p *Peer) CallPeer(ctx context.Context, send func(*client.Client) error) error {
 	var deadline time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		startTime := time.Now()
-		api, err := s.getClient()
+		api, err := p.GetClient()
 		if err == nil {
 			err = send(api)
 		}
@@ -85,11 +84,11 @@ func (s *fileSystem) callPeer(ctx context.Context, send func(*client.Client) err
 			return err
 		}
 		if !isAnswered {
-			s.disconnectClient()
+			p.disconnectClient()
 		}
 		// A request that outlasted the timeout was a fetch in progress, so its failure starts a new outage.
-		if deadline.IsZero() || time.Since(startTime) > s.options.Timeout {
-			deadline = time.Now().Add(s.options.Timeout)
+		if deadline.IsZero() || time.Since(startTime) > p.options.Timeout {
+			deadline = time.Now().Add(p.options.Timeout)
 		} else if time.Now().After(deadline) {
 			return err
 		}
@@ -99,12 +98,12 @@ func (s *fileSystem) callPeer(ctx context.Context, send func(*client.Client) err
 	}
 }
 
-// runRequest is callPeer for the kernel's request on remotePath, which the kernel may interrupt.
-func (s *fileSystem) runRequest(request context.Context, remotePath string, send func(context.Context, *client.Client) error) syscall.Errno {
-	ctx, cancel := s.watchPeer(s.tasks.Context())
+// RunRequest is CallPeer for the kernel's request on remotePath, which the kernel may interrupt.
+func (p *Peer) RunRequest(request context.Context, remotePath string, send func(context.Context, *client.Client) error) syscall.Errno {
+	ctx, cancel := p.watchPeer(p.tasks.Context())
 	defer cancel()
 	interrupted := request.Done()
-	s.tasks.Go(func() {
+	p.tasks.Go(func() {
 		defer cancel()
 		select {
 		case <-interrupted:
@@ -113,14 +112,14 @@ func (s *fileSystem) runRequest(request context.Context, remotePath string, send
 		}
 		_ = timing.Sleep(ctx, interruptDelay) // Either result ends in cancel.
 	})
-	err := s.callPeer(ctx, func(api *client.Client) error { return send(ctx, api) })
+	err := p.CallPeer(ctx, func(api *client.Client) error { return send(ctx, api) })
 	if err == nil {
 		return 0
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, errPeerStalled) {
-		return s.reportFailure(remotePath, cause)
+		return p.reportFailure(remotePath, cause)
 	}
-	if ctx.Err() != nil && s.tasks.Context().Err() == nil {
+	if ctx.Err() != nil && p.tasks.Context().Err() == nil {
 		return syscall.EINTR
 	}
 	// Only the peer can say that a name does not exist.
@@ -132,14 +131,14 @@ func (s *fileSystem) runRequest(request context.Context, remotePath string, send
 			return syscall.ENAMETOOLONG
 		}
 	}
-	return s.reportFailure(remotePath, err)
+	return p.reportFailure(remotePath, err)
 }
 
 // reportFailure logs err, whose text the kernel cannot pass on, and returns EIO, or ENOSPC if the peer
 // has no room for the content.
-func (s *fileSystem) reportFailure(remotePath string, err error) syscall.Errno {
-	if s.tasks.Context().Err() == nil {
-		s.options.Logger.Error("an operation has failed", "path", remotePath, "error", err)
+func (p *Peer) reportFailure(remotePath string, err error) syscall.Errno {
+	if p.tasks.Context().Err() == nil {
+		p.options.Logger.Error("an operation has failed", "path", remotePath, "error", err)
 	}
 	if errors.Is(err, errcode.DiskFull) {
 		return syscall.ENOSPC

@@ -1,6 +1,4 @@
-//go:build linux || darwin
-
-package mount
+package adapter
 
 import (
 	"context"
@@ -12,14 +10,13 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
-
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 )
 
 const (
-	blockSize = 512 << 10
+	// BlockSize is the unit of transfers from the peer.
+	BlockSize = 512 << 10
 	// maxTransferBlockCount makes a transfer much longer than the chunks at its ends, which the peer reads twice.
 	maxTransferBlockCount = 32
 	// frameBlockCount is what a seek in a clip transfers. The peer fetches up to that size with its highest priority.
@@ -34,11 +31,11 @@ const (
 var errAbandoned = errors.New("the transfer ended before the block")
 
 type blockKey struct {
-	reader *reader
+	reader *Reader
 	index  int64
 }
 
-// block is blockSize bytes of a file, or fewer at its end.
+// block is BlockSize bytes of a file, or fewer at its end.
 type block struct {
 	key blockKey
 	// done is closed after data or err is set.
@@ -49,19 +46,21 @@ type block struct {
 	// data is nil again once the kernel has read deliveredBytes equal to its length.
 	data           []byte
 	deliveredBytes int
-	// readAhead is the transfer that the first read of this block starts. reader.mutex guards it.
+	// readAhead is the transfer that the first read of this block starts. Reader.mutex guards it.
 	readAhead blockRange
 }
 
 type blockRange struct{ index, count int64 }
 
-// reader is an open file. A transfer is one request for consecutive blocks. A read after a seek
+// Reader is an open file. A transfer is one request for consecutive blocks. A read after a seek
 // transfers one block. Once reads are sequential, entering a transfer starts the next one, of twice
 // the length. A block is dropped when the kernel has read all of it into the page cache.
-type reader struct {
-	file   *fileNode
-	ctx    context.Context
-	cancel context.CancelFunc
+type Reader struct {
+	peer       *Peer
+	remotePath string
+	entry      apitype.Entry
+	ctx        context.Context
+	cancel     context.CancelFunc
 
 	mutex sync.Mutex
 	// sequentialIndex is the index after the block of the last cache miss.
@@ -70,34 +69,46 @@ type reader struct {
 	readAheadCancels []context.CancelFunc
 }
 
-var _ interface {
-	fs.FileReader
-	fs.FileReleaser
-} = (*reader)(nil)
-
-func newReader(file *fileNode) *reader {
-	ctx, cancel := context.WithCancel(file.system.tasks.Context())
-	return &reader{file: file, ctx: ctx, cancel: cancel, sequentialIndex: -1}
+// NewReader returns a reader of the version entry. remotePath names its project, and is for the log.
+func (p *Peer) NewReader(remotePath string, entry apitype.Entry) *Reader {
+	ctx, cancel := context.WithCancel(p.tasks.Context())
+	return &Reader{peer: p, remotePath: remotePath, entry: entry, ctx: ctx, cancel: cancel, sequentialIndex: -1}
 }
 
-// Read implements fs.FileReader. It returns every requested byte below the file's size or an error:
+// OpenRange requests the bytes of the version entry from start to end.
+func (p *Peer) OpenRange(ctx context.Context, api *client.Client, remotePath string, entry apitype.Entry, start, end int64) (io.ReadCloser, error) {
+	options := client.ContentOptions{Offset: start, Length: end - start, IdleTimeout: p.options.Timeout, Stream: p.options.IsStreaming}
+	return api.OpenContent(ctx, apitype.GetProjectName(remotePath), entry, options)
+}
+
+// PrepareOpen waits until the version entry is complete, unless Options.IsStreaming is set.
+func (p *Peer) PrepareOpen(request context.Context, remotePath string, entry apitype.Entry) syscall.Errno {
+	if entry.Complete || p.options.IsStreaming {
+		return 0
+	}
+	return p.RunRequest(request, remotePath, func(ctx context.Context, api *client.Client) error {
+		return api.FetchContent(ctx, apitype.GetProjectName(remotePath), entry, p.options.Timeout)
+	})
+}
+
+// ReadAt returns every requested byte below the file's size or an error:
 // the kernel would take a short result for the end of the file, and fill the page with zeros. It
 // ignores interrupts, because EINTR would raise SIGBUS in a program that has mapped the file.
-func (r *reader) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	buffer = buffer[:max(0, min(int64(len(buffer)), r.file.entry.Size-offset))]
+func (r *Reader) ReadAt(buffer []byte, offset int64) (int, syscall.Errno) {
+	buffer = buffer[:max(0, min(int64(len(buffer)), r.entry.Size-offset))]
 	for remaining := buffer; len(remaining) > 0; {
-		source, err := r.waitForBlock(offset / blockSize)
+		source, err := r.waitForBlock(offset / BlockSize)
 		if err != nil {
-			return nil, r.file.system.reportFailure(r.file.remotePath, err)
+			return 0, r.peer.reportFailure(r.remotePath, err)
 		}
-		length := r.copyFromBlock(remaining, source, offset%blockSize)
+		length := r.copyFromBlock(remaining, source, offset%BlockSize)
 		remaining, offset = remaining[length:], offset+int64(length)
 	}
-	return fuse.ReadResultData(buffer), 0
+	return len(buffer), 0
 }
 
 // copyFromBlock returns 0 if a concurrent read has dropped source, which has to be requested again.
-func (r *reader) copyFromBlock(destination []byte, source *block, offset int64) (length int) {
+func (r *Reader) copyFromBlock(destination []byte, source *block, offset int64) (length int) {
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
 	if source.data == nil {
@@ -105,36 +116,35 @@ func (r *reader) copyFromBlock(destination []byte, source *block, offset int64) 
 	}
 	length = copy(destination, source.data[offset:])
 	if source.deliveredBytes += length; source.deliveredBytes >= len(source.data) {
-		r.file.system.blocks.Remove(source.key)
-		if len(source.data) == blockSize {
-			r.file.system.buffers.Put((*[blockSize]byte)(source.data))
+		r.peer.blocks.Remove(source.key)
+		if len(source.data) == BlockSize {
+			r.peer.buffers.Put((*[BlockSize]byte)(source.data))
 		}
 		source.data = nil
 	}
 	return length
 }
 
-func (s *fileSystem) allocateBuffer(size int64) []byte {
-	if size == blockSize {
-		if buffer, isPooled := s.buffers.Get().(*[blockSize]byte); isPooled {
+func (p *Peer) allocateBuffer(size int64) []byte {
+	if size == BlockSize {
+		if buffer, isPooled := p.buffers.Get().(*[BlockSize]byte); isPooled {
 			return buffer[:]
 		}
 	}
 	return make([]byte, size)
 }
 
-// Release implements fs.FileReleaser.
-func (r *reader) Release(context.Context) syscall.Errno {
+// Close ends the transfers, and drops the blocks.
+func (r *Reader) Close() {
 	r.cancel()
-	for _, key := range r.file.system.blocks.Keys() {
+	for _, key := range r.peer.blocks.Keys() {
 		if key.reader == r {
-			r.file.system.blocks.Remove(key)
+			r.peer.blocks.Remove(key)
 		}
 	}
-	return 0
 }
 
-func (r *reader) waitForBlock(index int64) (*block, error) {
+func (r *Reader) waitForBlock(index int64) (*block, error) {
 	for r.ctx.Err() == nil {
 		requested := r.requestBlock(index)
 		select {
@@ -148,10 +158,10 @@ func (r *reader) waitForBlock(index int64) (*block, error) {
 	return nil, r.ctx.Err()
 }
 
-func (r *reader) requestBlock(index int64) *block {
+func (r *Reader) requestBlock(index int64) *block {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	requested, isCached := r.file.system.blocks.Get(blockKey{r, index})
+	requested, isCached := r.peer.blocks.Get(blockKey{r, index})
 	if !isCached {
 		requested = r.startTransferLocked(index)
 	}
@@ -162,15 +172,15 @@ func (r *reader) requestBlock(index int64) *block {
 
 // startTransferLocked follows a miss of the block index. In a clip that is elsewhere each miss costs round trips, so
 // it transfers a whole frame, and with the header also the end, where most containers have their index.
-func (r *reader) startTransferLocked(index int64) *block {
-	isRemoteClip, count := !r.file.entry.Complete && isClipName(r.file.remotePath), int64(1)
+func (r *Reader) startTransferLocked(index int64) *block {
+	isRemoteClip, count := !r.entry.Complete && isClipName(r.remotePath), int64(1)
 	if isRemoteClip {
 		count = frameBlockCount
 	}
 	blocks := r.addBlocksLocked(blockRange{index, count})
-	r.file.system.tasks.Go(func() { r.transferBlocks(r.ctx, blocks) })
+	r.peer.tasks.Go(func() { r.transferBlocks(r.ctx, blocks) })
 	if isFirst := r.sequentialIndex < 0; isRemoteClip && isFirst && index == 0 {
-		r.startReadAheadLocked(blockRange{index: (r.file.entry.Size - 1) / blockSize, count: 1})
+		r.startReadAheadLocked(blockRange{index: (r.entry.Size - 1) / BlockSize, count: 1})
 	}
 	endIndex := index + int64(len(blocks))
 	if index == r.sequentialIndex {
@@ -185,17 +195,17 @@ func isClipName(name string) bool {
 }
 
 // addBlocksLocked adds the blocks of a range, up to the end of the file or the first cached one.
-func (r *reader) addBlocksLocked(selected blockRange) (blocks []*block) {
-	endIndex := min(selected.index+selected.count, (r.file.entry.Size+blockSize-1)/blockSize)
-	for index := selected.index; index < endIndex && !r.file.system.blocks.Contains(blockKey{r, index}); index++ {
+func (r *Reader) addBlocksLocked(selected blockRange) (blocks []*block) {
+	endIndex := min(selected.index+selected.count, (r.entry.Size+BlockSize-1)/BlockSize)
+	for index := selected.index; index < endIndex && !r.peer.blocks.Contains(blockKey{r, index}); index++ {
 		added := &block{key: blockKey{r, index}, done: make(chan struct{})}
-		r.file.system.blocks.Add(added.key, added)
+		r.peer.blocks.Add(added.key, added)
 		blocks = append(blocks, added)
 	}
 	return blocks
 }
 
-func (r *reader) startReadAheadLocked(selected blockRange) {
+func (r *Reader) startReadAheadLocked(selected blockRange) {
 	blocks := r.addBlocksLocked(selected)
 	if len(blocks) == 0 {
 		return
@@ -207,21 +217,21 @@ func (r *reader) startReadAheadLocked(selected blockRange) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.readAheadCancels = append(r.readAheadCancels, cancel)
-	r.file.system.tasks.Go(func() { r.transferBlocks(ctx, blocks) })
+	r.peer.tasks.Go(func() { r.transferBlocks(ctx, blocks) })
 }
 
 // transferBlocks completes consecutive blocks. After a lost connection it resumes at the current
 // block. An error is reported only for the block at which it occurred, and is not cached.
-func (r *reader) transferBlocks(ctx context.Context, blocks []*block) {
-	ctx, stopWatching := r.file.system.watchPeer(ctx)
+func (r *Reader) transferBlocks(ctx context.Context, blocks []*block) {
+	ctx, stopWatching := r.peer.watchPeer(ctx)
 	defer stopWatching()
 	var stream io.ReadCloser
 	var err error
-	end := min((blocks[len(blocks)-1].key.index+1)*blockSize, r.file.entry.Size)
+	end := min((blocks[len(blocks)-1].key.index+1)*BlockSize, r.entry.Size)
 	for _, current := range blocks {
 		current.err = errAbandoned
-		if start := current.key.index * blockSize; err == nil {
-			current.data = r.file.system.allocateBuffer(min(blockSize, end-start))
+		if start := current.key.index * BlockSize; err == nil {
+			current.data = r.peer.allocateBuffer(min(BlockSize, end-start))
 			if stream, err = r.fillBuffer(ctx, stream, current.data, start, end); ctx.Err() == nil {
 				current.err = err
 			} else if cause := context.Cause(ctx); errors.Is(cause, errPeerStalled) {
@@ -229,7 +239,7 @@ func (r *reader) transferBlocks(ctx context.Context, blocks []*block) {
 			}
 		}
 		if current.err != nil {
-			r.file.system.blocks.Remove(current.key)
+			r.peer.blocks.Remove(current.key)
 		}
 		close(current.done)
 	}
@@ -240,10 +250,10 @@ func (r *reader) transferBlocks(ctx context.Context, blocks []*block) {
 
 // fillBuffer reads buffer from stream, which is at the offset start. If stream is nil or fails, it
 // requests the range from start to end. It returns the stream to continue with, or nil after an error.
-func (r *reader) fillBuffer(ctx context.Context, stream io.ReadCloser, buffer []byte, start, end int64) (io.ReadCloser, error) {
-	err := r.file.system.callPeer(ctx, func(api *client.Client) (err error) {
+func (r *Reader) fillBuffer(ctx context.Context, stream io.ReadCloser, buffer []byte, start, end int64) (io.ReadCloser, error) {
+	err := r.peer.CallPeer(ctx, func(api *client.Client) (err error) {
 		if stream == nil {
-			if stream, err = r.file.openRange(ctx, api, start, end); err != nil {
+			if stream, err = r.peer.OpenRange(ctx, api, r.remotePath, r.entry, start, end); err != nil {
 				return err
 			}
 		}

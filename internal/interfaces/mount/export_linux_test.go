@@ -1,0 +1,8 @@
+package mount
+
+var (
+	ServeNFS       = serveNFS
+	DetachMount    = detachMount
+	GetProgramName = getProgramName
+	NewPeer        = Options.newPeer
+)
