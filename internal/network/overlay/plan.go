@@ -14,6 +14,8 @@ type Plan struct {
 	Neighbors, ContentNeighbors map[Neighbor]bool
 	// Dials lists the devices to dial now. The caller reports each end with FinishDial.
 	Dials []claim.DeviceID
+	// CanceledDials lists running dials to end. The caller reports them with FinishDial too.
+	CanceledDials []claim.DeviceID
 	// NextUpdate is when to compute a plan again if nothing else changes. Zero means never.
 	NextUpdate time.Time
 }
@@ -22,6 +24,8 @@ type Plan struct {
 func (s *Selector) ComputePlan(now time.Time) Plan {
 	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings)), ContentNeighbors: map[Neighbor]bool{}}, now: now}
 	builder.absentCount, builder.slowDialDelay = s.countAbsent(), s.dialSamples.computeSlowDialDelay(now)
+	builder.CanceledDials = s.restartSearchIfHealed(now)
+	builder.leadExpiry = s.restart.lastTime.Add(restartLead)
 	for ring := range s.iterateRings {
 		builder.addRing(ring, builder.Neighbors)
 	}
@@ -67,6 +71,8 @@ type planBuilder struct {
 	// absentCount is the number of devices that share the budget of dials.
 	absentCount   int
 	slowDialDelay time.Duration
+	// Until leadExpiry, only the first successors are dialed.
+	leadExpiry time.Time
 }
 
 func (b *planBuilder) scheduleUpdate(deadline time.Time) {
@@ -99,6 +105,7 @@ func (b *planBuilder) addRing(ring ring, selected map[Neighbor]bool) {
 		case member.isConnected: // It is silent, and may only be slow.
 			selected[Neighbor{Project: ring.project, Device: member.device}] = true
 			firstDialBudget++
+		case rank > 0 && !b.isDue(b.leadExpiry):
 		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
 			firstDialBudget = max(0, firstDialBudget-1)
 			b.dueDials = append(b.dueDials, dueDial{member, min(rank, nearRank-1)})

@@ -28,8 +28,10 @@ type candidate struct {
 	// isSilent is set while a connected device is overdue with an answer.
 	isSilent  bool
 	isDialing bool
-	isHinted  bool
-	isHub     bool
+	// isCanceled is set until a dial of Plan.CanceledDials has ended.
+	isCanceled bool
+	isHinted   bool
+	isHub      bool
 	// isRecent is set while Selector.recent lists the device.
 	isRecent bool
 }
@@ -69,6 +71,7 @@ type Selector struct {
 	leases      map[lease]time.Time
 	dialCount   int
 	dialSamples dialSamples
+	restart     searchRestart
 	// hubs is sorted.
 	hubs []claim.DeviceID
 	// absent holds the absent devices, and some that no longer are.
@@ -116,6 +119,7 @@ func (s *Selector) MarkConnected(device claim.DeviceID) {
 			}
 		}
 	}
+	s.recordConnection(member)
 	member.isConnected, member.isSilent, member.isHinted, member.attempts = true, false, false, nil
 }
 
@@ -132,17 +136,23 @@ func (s *Selector) MarkDisconnected(device claim.DeviceID, isFailure bool, now t
 	s.addRecent(member)
 	if isFailure {
 		member.attempts = &attemptHistory{firstStart: now, lastFailure: now}
+		s.restart.hasLostLink = true
 	}
 }
 
 // FinishDial records the end of a dial. It failed unless MarkConnected was called meanwhile.
 func (s *Selector) FinishDial(device claim.DeviceID, now time.Time) {
 	member := s.getCandidate(device)
-	member.isDialing = false
+	isCanceled := member.isCanceled
+	member.isDialing, member.isCanceled = false, false
 	s.dialCount--
-	if member.attempts != nil {
+	switch {
+	case isCanceled && !member.hasFailed():
+		member.attempts = nil
+	case isCanceled:
+	case member.attempts != nil:
 		member.attempts.lastFailure = now
-	} else if member.isConnected {
+	case member.isConnected:
 		s.dialSamples.addSample(now.Sub(member.dialStart), now)
 	}
 	if member.isAbsent() {

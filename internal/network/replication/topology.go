@@ -43,6 +43,8 @@ type topology struct {
 	// mutex guards the fields below. No other lock is acquired while it is held.
 	mutex    sync.Mutex
 	selector *overlay.Selector
+	// dialCancels has an entry for each running dial.
+	dialCancels map[claim.DeviceID]context.CancelFunc
 	// declined holds until when each subscriber that has suspended a project is left out of its rings.
 	declined map[overlay.Neighbor]time.Time
 	// bypassed holds until when each subscriber that cannot store or reconcile a project's claims is bypassed by further rings.
@@ -60,6 +62,7 @@ type topology struct {
 func newTopology(e *Engine) *topology {
 	t := &topology{engine: e, changed: workqueue.NewSignal(), selector: overlay.NewSelector(e.options.Self), bypassed: map[overlay.Neighbor]time.Time{}}
 	t.declined, t.holders = map[overlay.Neighbor]time.Time{}, holderSearches{engine: e, searches: map[claim.ProjectID]*holderSearch{}}
+	t.dialCancels = map[claim.DeviceID]context.CancelFunc{}
 	t.groupStates, t.scanDeadline = map[claim.ProjectID]*groupState{}, time.Now()
 	t.selector.RestoreRecent(t.recentFile.load(e))
 	e.options.Transport.SetReachabilityHandler(func(device claim.DeviceID) {
@@ -128,8 +131,11 @@ func (t *topology) maintainLinks() {
 		t.mutex.Lock()
 		plan := t.selector.ComputePlan(time.Now())
 		t.mutex.Unlock()
+		for _, device := range plan.CanceledDials {
+			t.cancelDial(device)
+		}
 		for _, device := range plan.Dials {
-			t.engine.group.Go(func() { t.dialDevice(device) })
+			t.startDial(device)
 		}
 		t.applyPlan(plan)
 		if delay := (time.Duration(len(plan.Neighbors)) * planDelayPerNeighbor).Truncate(planDelayStep); delay > 0 {
@@ -198,12 +204,28 @@ func (e *Engine) listOtherSubscribers(id claim.ProjectID) []claim.DeviceID {
 	return slices.DeleteFunc(devices, func(device claim.DeviceID) bool { return device == e.options.Self })
 }
 
-func (t *topology) dialDevice(device claim.DeviceID) {
+func (t *topology) startDial(device claim.DeviceID) {
 	ctx, cancel := context.WithTimeout(t.engine.group.Context(), dialTimeout)
-	defer cancel()
+	t.mutex.Lock()
+	t.dialCancels[device] = cancel
+	t.mutex.Unlock()
+	t.engine.group.Go(func() { t.dialDevice(ctx, device) })
+}
+
+func (t *topology) cancelDial(device claim.DeviceID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if cancel := t.dialCancels[device]; cancel != nil {
+		delete(t.dialCancels, device)
+		cancel()
+	}
+}
+
+func (t *topology) dialDevice(ctx context.Context, device claim.DeviceID) {
 	startTime := time.Now()
 	_, err := t.engine.options.Transport.Connect(ctx, device)
 	t.engine.options.Logger.Debug("dial ended", "device", device, "duration", time.Since(startTime), "error", err)
+	t.cancelDial(device)
 	t.updateSelector(func() { t.selector.FinishDial(device, time.Now()) })
 	t.engine.readinessChanged.Notify()
 }
