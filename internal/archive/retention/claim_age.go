@@ -30,8 +30,10 @@ func (p *Policy) IndexClaim(update completeness.Update, source *claim.Claim) err
 		return err
 	}
 	key := encodeArrivalKey(source.Project, source.Ref)
-	if _, isKnown, err := indexrow.Read(p.index, key); isKnown || err != nil {
-		return err
+	if p.options.Store.MayIndexClaimAgain() { // The lookup takes a fifth of a small claim's commit.
+		if _, isKnown, err := indexrow.Read(p.index, key); isKnown || err != nil {
+			return err
+		}
 	}
 	return update.Batch().Set(key, binary.AppendVarint(nil, p.options.Now().UnixNano()), nil)
 }

@@ -474,3 +474,6 @@ func (b *replayBatch) handleClaimsOfLaterPacks() {
 		b.entries = slices.DeleteFunc(b.entries, isInLaterPack)
 	}
 }
+
+// MayIndexClaimAgain reports whether the Indexer may have had one of its present claims before: in a recovery, or after a loss.
+func (s *Store) MayIndexClaimAgain() bool { return !s.isRecovered.Load() || s.ClaimLossCount() > 0 }

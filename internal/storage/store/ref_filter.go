@@ -15,9 +15,9 @@ const (
 	filterWordCount   = 1 << 15
 	maxFilterRefCount = bloom.MaxKeysPerWord * filterWordCount
 	// filterLoadCount is the number of new blobs after which the filter is loaded, so a peer with little traffic has none.
-	filterLoadCount = 8192
+	filterLoadCount = 1024
 	// maxFilterScanCount bounds the scan that loads the filter, for which one commit waits.
-	maxFilterScanCount = 8 * filterLoadCount
+	maxFilterScanCount = 64 << 10
 )
 
 // refFilter is an in-memory Bloom filter of the blobs of a small store. It proves the absence of a new
