@@ -26,8 +26,6 @@ const (
 	firstCopyLead, fastClientLead = 10 * time.Second, 15 * time.Second
 	// After busyTimeout without a grant, the client asks again.
 	busyTimeout = 20 * time.Second
-	// A source uses a slot of the downlink until it has sent nothing for sourceIdleTimeout and a round trip.
-	sourceIdleTimeout = 300 * time.Millisecond
 )
 
 // isMetered reports whether a request for a part needs a slot.
@@ -217,18 +215,6 @@ func (s *source) handleGrant() {
 	}
 }
 
-// isSending reports whether the source delivers, or is about to deliver, requests that limit would not overtake.
-func (s *source) isSending(limit priority) bool {
-	if s.countRequestedBytes(limit) == 0 {
-		return false
-	}
-	class := transport.ClassBulk
-	if limit == priorityEdit {
-		class = transport.ClassEdit
-	}
-	return min(time.Since(s.link.LastReceived(class)), time.Since(s.callTime)) < sourceIdleTimeout+s.link.RoundTrip()
-}
-
 // hasDownlinkRoomLocked reports whether the source may get a request of the given rank. Otherwise it waits for wakeBlockedLocked.
 func (s *source) hasDownlinkRoomLocked(requested rank) bool {
 	q := s.downloader
@@ -238,9 +224,14 @@ func (s *source) hasDownlinkRoomLocked(requested rank) bool {
 	downlinkRate := q.getDownloadRate(q.Self)
 	var usedRate int64
 	for other := range q.busySources {
-		if other != s && other.link.IsSlow() && other.isSending(requested.priority) {
-			usedRate += min(q.getUploadRate(other.link.Remote()), downlinkRate)
+		if other == s || !other.link.IsSlow() || other.countRequestedBytes(requested.priority) == 0 {
+			continue
 		}
+		rate := min(q.getUploadRate(other.link.Remote()), downlinkRate)
+		if other.isStalled(requested.priority.selectClass(partSize)) {
+			rate /= 2 // Either the source is gone, or this downlink is too full for it.
+		}
+		usedRate += rate
 	}
 	hasRoom := usedRate < downloadSlotCount*downlinkRate
 	for other := range q.blockedSources {

@@ -83,7 +83,7 @@ func (s *source) startCallLocked(h *holder, units []*unit) {
 	c.class = c.request.selectClass(current.priority)
 	_, c.startOffset = s.link.Stats()
 	c.endOffset = c.startOffset + int64(s.countRequestedBytes(current.priority)+c.size)
-	s.calls[c.id], q.busySources[s], s.callTime = c, struct{}{}, c.sendTime
+	s.calls[c.id], q.busySources[s] = c, struct{}{}
 	s.requestedBytes[current.priority] += c.size
 	q.bufferedBytes += c.size
 	s.retainLocked(d.key.project)

@@ -21,6 +21,8 @@ const (
 	// A move loses what has arrived, so a source that is sending is observed for minMoveGain times that timeout, and
 	// the move must gain as much.
 	minMoveGain = 2
+	// A reply of which maxLostShare has arrived gets startedReplyFactor times the timeout.
+	maxLostShare, startedReplyFactor = 0.25, 4
 	// After silenceTimeout an overdue request is canceled in any case. A source that does not answer that either,
 	// for as long again, loses its link.
 	silenceTimeout = 20 * time.Second
@@ -92,7 +94,7 @@ func (s *source) checkCallsLocked() {
 			c.extendLinksLocked()
 			s.retainLocked(c.request.project)
 			wasOverdue := c.isOverdue
-			if c.isOverdue = silence > c.getStallTimeout()+c.estimateQueueDelay(); c.isOverdue {
+			if c.isOverdue = silence > c.getSilenceLimit(); c.isOverdue {
 				hasStalled = hasStalled || !s.isStalled(c.class)
 				*s.getStallTime(c.class), s.downloader.overdueTimes[overdueKey{s, c.class}] = time.Now(), time.Now()
 			}
@@ -121,6 +123,14 @@ func (c *call) estimateQueueDelay() time.Duration {
 	return q.estimateSlotDuration(link.Remote(), q.Self, c.size)
 }
 
+// getSilenceLimit returns the silence from which the call is overdue. Edits may have paused a reply that has started.
+func (c *call) getSilenceLimit() time.Duration {
+	if !c.request.priority.isUrgent() && c.source.link.IsSlow() && c.measureProgress() >= maxLostShare {
+		return startedReplyFactor*c.getStallTimeout() + c.estimateQueueDelay()
+	}
+	return c.getStallTimeout() + c.estimateQueueDelay()
+}
+
 // releaseDownloadsLocked lets other sources take the units that were left to this one, which has stalled.
 func (s *source) releaseDownloadsLocked() {
 	for _, h := range s.holders {
@@ -131,11 +141,16 @@ func (s *source) releaseDownloadsLocked() {
 	}
 }
 
+// measureProgress returns the share of the reply, and of those ahead of it on the link, that has arrived.
+func (c *call) measureProgress() float64 {
+	_, offset := c.source.link.Stats()
+	return float64(offset-c.startOffset+1) / float64(c.endOffset-c.startOffset+1)
+}
+
 // moveIfSlowLocked cancels the call if another source has offered its unit, and either this one has stalled, or the
-// other is idle and would finish in half the time. A unit is never requested twice at once.
+// other is far better. A unit is never requested twice at once.
 func (c *call) moveIfSlowLocked(wasOverdue bool) {
-	elapsed := time.Since(c.sendTime)
-	if elapsed <= c.getStallTimeout()+c.estimateQueueDelay() {
+	if !c.isOverdue && time.Since(c.sendTime) <= c.getStallTimeout()+c.estimateQueueDelay() {
 		return
 	}
 	if c.isOverdue && !wasOverdue {
@@ -145,25 +160,37 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 			requested.download.updateStallLocked()
 		}
 	}
-	minGain := minMoveGain * c.getStallTimeout()
-	_, offset := c.source.link.Stats()
-	remaining := time.Duration(float64(elapsed) * min(float64(c.endOffset-offset)/float64(offset-c.startOffset+1), 100))
 	for _, requested := range c.units {
 		for _, h := range requested.download.holders {
 			other := h.source
-			if other == c.source || !h.canSupply(requested) || other.isStalled(c.class) || other.sharesUplink(c.source) || h.defersToLANLocked() {
-				continue
-			}
-			// After one move, a slow reply more probably means that this device's downlink is the bottleneck.
-			isIdle := other.countRequestedBytes(c.request.priority) == 0 && !other.isBusy(c.request.priority) && (other.isMeasured() || requested.moveCount == 0)
-			isFaster := isIdle && 2*other.estimateDuration(c.request.priority, c.size)+minGain < remaining && h.getTier(requested) <= tierOutside
-			isNearer := other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit
-			if c.isOverdue || (elapsed > minGain && (isFaster || isNearer)) {
+			isUsable := other != c.source && h.canSupply(requested) && !other.isStalled(c.class) && !other.sharesUplink(c.source)
+			if isUsable && !h.defersToLANLocked() && (c.isOverdue || c.gainsFromMove(requested, h)) {
 				c.moveUnitsLocked()
 				return
 			}
 		}
 	}
+}
+
+// gainsFromMove reports whether an idle holder would finish in half the time. The usual cause of a slow reply is this
+// household's downlink, so a bulk reply moves once, and only if it loses little or no other source is sending.
+func (c *call) gainsFromMove(requested *unit, h *holder) bool {
+	other, current := h.source, c.request.priority
+	elapsed, minGain, progress := time.Since(c.sendTime), minMoveGain*c.getStallTimeout(), c.measureProgress()
+	switch {
+	case elapsed <= minGain:
+		return false
+	case other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit:
+		return true
+	case other.countRequestedBytes(current) > 0 || other.isBusy(current) || h.getTier(requested) > tierOutside || requested.moveCount > 0:
+		return false
+	}
+	isAlone := true
+	for busy := range c.source.downloader.busySources {
+		isAlone = isAlone && (busy == c.source || busy.countRequestedBytes(current) == 0)
+	}
+	remaining := time.Duration(float64(elapsed) * min((1-progress)/progress, 100))
+	return (isAlone || (other.isMeasured() && progress < maxLostShare)) && 2*other.estimateDuration(current, c.size)+minGain < remaining
 }
 
 func (c *call) moveUnitsLocked() {

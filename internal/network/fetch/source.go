@@ -46,8 +46,6 @@ type source struct {
 	busyTimer    *time.Timer
 	busyPriority priority
 	isGranted    bool
-	// callTime is that of the last request.
-	callTime time.Time
 	// retainTimes holds when the link was last retained for each project.
 	retainTimes map[claim.ProjectID]time.Time
 	// deliveredBytes and deliverySeconds are decaying sums whose ratio is the source's speed.
