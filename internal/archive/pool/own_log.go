@@ -306,8 +306,13 @@ func (p *planner) correctState(key treeKey, root tree.Root, own placement.State,
 		p.setState(key, root.Size, own, placement.Held)
 		return nil
 	}
+	// A copy on an offline disk does not count, and no host replaces it until repair_after. That is what a reservation means.
+	if (own == placement.Held || own == placement.Reserved) && p.options.Content.GetTrees(key.project).IsAwaited(root) {
+		p.setState(key, root.Size, own, placement.Reserved)
+		return nil
+	}
 	versions, err := listVersions(p.ledger.index, key, root, 1)
-	if len(versions) > 0 && len(p.taking.downloads) < maxDownloadCount && !p.options.Content.GetTrees(key.project).IsAwaited(root) {
+	if len(versions) > 0 && len(p.taking.downloads) < maxDownloadCount {
 		p.reserveTree(&candidate{key: key, version: versions[0]}, own)
 	} else {
 		p.setState(key, root.Size, own, placement.Declined)

@@ -264,7 +264,7 @@ func (x *examination) addTree(item examined) error {
 	case item.own == placement.Declined && item.IsSettled() && (item.UnplacedCount == 0 || role.IsLeaving):
 		x.release.addTree(item.key)
 	case !isTaker && (!item.IsStuck() || !item.View.MayGive(item.Tree, x.key)):
-	case item.own == placement.Declined && (!x.isRetry && !x.taking.hasSource(item.key) || x.options.Content.GetTrees(item.key.project).IsAwaited(item.root)):
+	case item.own == placement.Declined && !x.isRetry && !x.taking.hasSource(item.key):
 		scan.needsRetry = true
 	case isTaker:
 		scan.needsRetry = scan.needsRetry || item.own == placement.Declined

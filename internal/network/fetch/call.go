@@ -36,6 +36,8 @@ type call struct {
 	request request
 	// write has no records.
 	write store.WriteRequest
+	// segment is the subtree of fileRoot whose chunks are requested.
+	fileRoot, segment tree.Root
 	// blobs are those of the unit that the call has reserved. blockedUnits of other trees wait for some of them.
 	blobs        []tree.Root
 	blockedUnits []*unit
@@ -54,7 +56,7 @@ type call struct {
 func (s *source) startCallLocked(h *holder, units []*unit) {
 	q, d, first := s.downloader, h.download, units[0]
 	current := h.rank
-	c := &call{source: s, units: units, isBatch: first.isBatchable(), wasPresumed: h.isPresumed, write: d.newWriteRequest(), request: request{
+	c := &call{source: s, units: units, isBatch: first.isBatchable(), wasPresumed: h.isPresumed, write: d.newWriteRequest(), fileRoot: d.getFileRoot(), segment: d.key.root, request: request{
 		project: d.key.project, priority: current.priority, slack: min(max(time.Until(current.deadline), 0), maxSlack),
 		watchID: h.watchID, partIndex: first.partIndex,
 	}}
@@ -255,6 +257,7 @@ func (c *call) storeReply(body []byte, blobs []compression.Payload) (result outc
 	} else {
 		write := c.write
 		if write.Records, result.err = q.blobs.verifyBlobs(sent, blobs); result.err == nil {
+			q.Content.GetTrees(sent.project).AssignFileOffsets(c.fileRoot, c.segment, write.Records)
 			result.err = q.blobs.writeRecords(sent.project, write)
 		}
 		blobCount, result.isWhole, result.storedRefs = len(write.Records), len(write.Records) == len(sent.refs), map[blob.Ref]bool{}

@@ -24,6 +24,7 @@ func (w *Writer) CopyTree(ctx context.Context, source *Manager, root tree.Root) 
 // copySubtree writes children before their parent, as addBlob requires. It enters a repeated node once.
 func (f *fileWriter) copySubtree(ctx context.Context, source *Manager, subtree tree.Root, copiedNodes map[tree.Root]bool) error {
 	if copiedNodes[subtree] {
+		f.size += subtree.Size
 		return nil
 	}
 	data, err := source.appendBlob(nil, subtree)

@@ -21,6 +21,8 @@ type fileWriter struct {
 	writer    *Writer
 	packClass store.PackClass
 	builder   *tree.Builder
+	// size is that of the chunks so far.
+	size int64
 	// pins holds the subtrees that have no parent yet. Writer.mutex guards it.
 	pins []tree.Root
 }

@@ -175,7 +175,10 @@ func (w *Writer) addBlob(ctx context.Context, file *fileWriter, root tree.Root, 
 	request.pins = append(request.pins, file.pins[firstChild:]...)
 	file.pins = append(file.pins[:firstChild], root)
 	w.manager.Observer().AddBlob(root.Ref)
-	request.addRecord(store.Record{Kind: store.KindContent, Ref: root.Ref, Data: data}, owner)
+	request.addRecord(store.Record{Kind: store.KindContent, Ref: root.Ref, Data: data, FileOffset: file.size, HasFileOffset: root.Depth == 0}, owner)
+	if root.Depth == 0 {
+		file.size += root.Size
+	}
 	isFull, err := request.size >= max(minRequestSize, w.manager.chunker.MaxChunkSize()), w.err
 	if isFull {
 		delete(w.openRequests, file.packClass)

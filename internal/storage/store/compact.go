@@ -214,6 +214,7 @@ type packCopy struct {
 	offsets       []int64 // parallel to keys, in the new pack
 	decisionBytes int64
 	tableOffset   int64
+	keepsSharing  bool
 }
 
 // compactPack puts the copy of pack on target.
@@ -228,13 +229,14 @@ func (s *Store) compactPack(ctx context.Context, pack packName, target *packDisk
 	s.closeHandles(pack)
 	if freedBytes, err = s.getDirectory(pack).getPackSize(pack); err != nil && !isDamage(err) {
 		return 0, classifyPackError(err)
-	} else if err != nil && row.decisionBytes > 0 {
+	} else if err != nil && row.decisionBytes > 0 && pack.packClass == PackClassSmall {
 		return 0, errPackNeeded
 	}
 	if err := s.checkAllRecordsIndexed(ctx, row); err != nil {
 		return 0, err
 	}
 	replacement := &packCopy{source: pack, sourceSize: freedBytes, target: target}
+	replacement.keepsSharing = pack.packClass == PackClassBulk && target.canShareBlocks && target == s.getDisk(pack)
 	if err = s.copyLiveRecords(ctx, replacement, row); err == nil {
 		err = s.sealCopy(replacement)
 	}
@@ -279,7 +281,7 @@ func (s *Store) checkAllRecordsIndexed(ctx context.Context, row packRow) error {
 	for _, scanned := range unindexed {
 		window := s.openWindow(row.name, min(scanned.end, size))
 		err := window.scanSpans(scanned.start, func(current *span) error {
-			if current.header.kind != kindTable && current.isIntact() {
+			if !current.header.isLayout() && current.isIntact() {
 				return errPackNeeded
 			}
 			return nil
@@ -294,14 +296,14 @@ func (s *Store) checkAllRecordsIndexed(ctx context.Context, row packRow) error {
 }
 
 func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, row packRow) error {
-	if current, _ := s.locations.getPack(row.name.id); current.getLiveBytes() == 0 {
+	if current, _ := s.locations.getPack(row.name.id); current.getLiveBytes() == 0 || (current.blobCount == 0 && replacement.keepsSharing) {
 		return nil
 	}
 	var entries []entry
 	var byteCount int64
 	window, reader := s.openSalvageWindow(row.name, min(row.cursor, replacement.sourceSize))
 	err := window.scanSpans(packHeaderSize, func(current *span) error {
-		if current.header.kind == kindTable || !current.isIntact() {
+		if current.header.isLayout() || !current.isIntact() {
 			return nil
 		}
 		entries = append(entries, entry{Record: current.cloneRecord(), location: current.getLocation(replacement.source.id), needsReadBack: current.isVerifiable()})
@@ -315,7 +317,7 @@ func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, row 
 	if err = cmp.Or(err, reader.checkReadable()); err == nil {
 		err = s.copyBatch(replacement, entries)
 	}
-	if err == nil && len(reader.badSectors) > 0 && replacement.decisionBytes < row.decisionBytes {
+	if err == nil && len(reader.badSectors) > 0 && replacement.decisionBytes < row.decisionBytes && row.name.packClass == PackClassSmall {
 		return errPackNeeded
 	}
 	return err
@@ -343,7 +345,12 @@ func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 			return err
 		}
 	}
-	if err := replacement.writer.appendDurably(entries); err != nil {
+	if replacement.keepsSharing {
+		err = s.appendKeepingSharing(replacement, entries)
+	} else {
+		err = replacement.writer.appendDurably(entries)
+	}
+	if err != nil {
 		return err
 	}
 	for i, copied := range entries {

@@ -85,6 +85,7 @@ func (s *Store) monitorDisk(ctx context.Context, added *addedDisk) {
 		isAwaited := s.isAwaited(added)
 		if wasAwaited && !isAwaited && added.current.Load().isOffline() {
 			s.logger.Warn("fetching the content of an offline disk again", "path", *added.path.Load())
+			_ = s.locations.commitUpdate(nil, raiseEpochs) // A failure of the index reopens the store.
 			s.notifyRestoreHandler()
 		}
 		wasAwaited = isAwaited
@@ -95,6 +96,12 @@ func (s *Store) monitorDisk(ctx context.Context, added *addedDisk) {
 		case <-ticker.C:
 		}
 	}
+}
+
+// raiseEpochs makes the owners check their blobs again.
+func raiseEpochs(update *locationUpdate) error {
+	update.hasRemoval = true
+	return nil
 }
 
 // probeMetadata takes an unmounted disk offline, measures the free space, and ends a failure of writes that has passed.

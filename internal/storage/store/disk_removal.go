@@ -160,11 +160,9 @@ func (s *Store) giveUpDisk(added *addedDisk) error {
 	current := added.current.Load()
 	current.timed.Fail(errDiskRemoved)
 	s.disks.changeCount.Add(1)
-	raiseEpochs := func(update *locationUpdate) error {
-		update.hasRemoval = true
-		return update.batch.Delete(encodeOfflineDiskKey(added.id), nil)
-	}
-	epochErr := s.locations.commitUpdate(nil, raiseEpochs)
+	epochErr := s.locations.commitUpdate(nil, func(update *locationUpdate) error {
+		return errors.Join(raiseEpochs(update), update.batch.Delete(encodeOfflineDiskKey(added.id), nil))
+	})
 	crashpoint.Reach()
 	for current.queuedBytes.Load() > 0 { // A group that was durable before the failure is still being indexed.
 		_ = timing.Sleep(context.Background(), capacityPollInterval)

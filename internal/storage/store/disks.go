@@ -24,12 +24,13 @@ import (
 // packDisk is a directory of packs with its write queues: the one in the peer directory, or one period in which an added
 // disk is online.
 type packDisk struct {
-	directory     *packDirectory
-	space         spacePolicy
-	reserveShares reserveShares
-	lanes         [packClassCount]*lane
-	saltOffset    uint64 // random; a compaction adds it to the salt of its source
-	tables        erasedTables
+	directory      *packDirectory
+	space          spacePolicy
+	reserveShares  reserveShares
+	lanes          [packClassCount]*lane
+	saltOffset     uint64 // random; a compaction adds it to the salt of its source
+	tables         erasedTables
+	canShareBlocks bool
 
 	// The remaining fields are zero for the peer directory.
 	added     *addedDisk
@@ -53,6 +54,9 @@ type lane struct {
 func (s *Store) newPackDisk(directory *packDirectory) *packDisk {
 	created := &packDisk{directory: directory, space: newSpacePolicy(directory, s.disks.options.ReserveBytes), saltOffset: generateSalt()}
 	created.tables.isErased = map[packName]bool{}
+	if directory.isSystem() && !directory.isReadOnly {
+		created.canShareBlocks, _ = callOnDisk(directory.fs, func() (bool, error) { return canShareBlocks(directory.path), nil })
+	}
 	if size := s.disks.options.packSize; size > 0 {
 		created.space.packSize = size
 	}

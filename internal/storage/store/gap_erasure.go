@@ -54,7 +54,7 @@ func (s *Store) listErasableGaps(ctx context.Context, row packRow) (gaps []byteR
 		}
 		return ctx.Err()
 	})
-	if decisionBytes < row.decisionBytes || err != nil {
+	if (decisionBytes < row.decisionBytes && row.name.packClass == PackClassSmall) || err != nil {
 		return nil, err // The index does not say where the missing decisions are.
 	}
 	kept := slices.Clone(row.skippedRanges)

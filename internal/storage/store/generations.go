@@ -91,7 +91,7 @@ func (s *Store) isRedundant(pack packName, others []packName) bool {
 	counts := map[recordKey]int{} // Equal decisions are distinct records.
 	countRecords := func(scanned packName, increment int) error {
 		return s.openReplayWindow(scanned, s.getReplayEnd(scanned)).scanSpans(packHeaderSize, func(current *span) error {
-			if current.header.kind != kindTable && current.isIntact() {
+			if !current.header.isLayout() && current.isIntact() {
 				counts[recordKey{current.header.getKey(), current.header.kind}] += increment
 			}
 			return nil

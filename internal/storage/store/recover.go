@@ -433,7 +433,7 @@ func (b *replayBatch) add(record *span, data []byte) error {
 	if b.keys == nil {
 		b.keys = map[blobKey]bool{}
 	}
-	b.keys[record.header.getKey()] = true
+	b.keys[record.header.getKey()] = !record.header.isLayout()
 	b.byteCount += len(data)
 	b.entries = append(b.entries, entry{Record: Record{Kind: record.header.kind, Ref: record.header.ref, Data: data, Scope: record.header.scope}, location: record.getLocation(b.cursor.pack)})
 	return nil

@@ -58,6 +58,9 @@ type Record struct {
 	// IsCompressed is set for content whose Data is in the format of package compression. The store itself
 	// compresses other content.
 	IsCompressed bool
+	// FileOffset, if HasFileOffset is set, is that of a chunk in its file. It lets ShareBlocks work.
+	HasFileOffset bool
+	FileOffset    int64
 }
 
 // WriteRequest is a list of records that become visible together. A crash may keep only some of them, but it keeps

@@ -224,7 +224,7 @@ func (s *Store) replayTable(row packRow, size int64) (isReplayed bool, err error
 	// Of several records of one blob an intact one must win, which only reading them shows.
 	isListed := make(map[blobKey]bool, len(entries))
 	for _, listed := range entries {
-		if listed.previous.isPresent() || isListed[listed.getKey()] {
+		if listed.isBlob() && (listed.previous.isPresent() || isListed[listed.getKey()]) {
 			return false, nil
 		}
 		isListed[listed.getKey()] = true

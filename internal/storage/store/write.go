@@ -182,6 +182,9 @@ func (s *Store) appendGroup(target *lane, group *group) error {
 	if err != nil {
 		return fmt.Errorf("create pack: %w", err)
 	}
+	if target.disk.canShareBlocks && target.packClass == PackClassBulk {
+		group.entries = writer.insertFillers(group.entries)
+	}
 	if err = s.appendAndIndex(writer, group); err != nil {
 		target.writer = nil
 	}

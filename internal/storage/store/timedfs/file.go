@@ -80,6 +80,14 @@ func UseDescriptor(target vfs.File, data []byte, offset int64, operation func(ta
 	return err
 }
 
+// Unwrap returns the file below target, for use within an operation of UseDescriptor on the same FS.
+func Unwrap(target vfs.File) vfs.File {
+	if timed, isTimed := target.(file); isTimed {
+		return timed.inner
+	}
+	return target
+}
+
 func (r reader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return r.read(buffer, offset, func(own []byte) (int, error) { return r.source.ReadAt(own, offset) })
 }
