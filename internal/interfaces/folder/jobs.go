@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
-	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 )
 
 const (
@@ -87,5 +87,5 @@ func (f *Folder) isOnRotationalDisk() bool {
 	}
 	defer root.Close()
 	info, err := root.Stat(".")
-	return err == nil && localfs.IsRotational(info.Device)
+	return err == nil && disk.IsRotational(info.Device)
 }

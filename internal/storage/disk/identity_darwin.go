@@ -35,3 +35,6 @@ func describeFileSystem(path string) (name string, isRotational bool, err error)
 	}
 	return name, false, nil
 }
+
+// IsRotational reports whether the device of a file is known to lie on a disk that seeks.
+func IsRotational(uint64) bool { return false }

@@ -57,10 +57,20 @@ func describeFileSystem(path string) (name string, isRotational bool, err error)
 		name = anonymous.listDiskNames(name)[0]
 	}
 	disks, listErr := listDiskNames(path)
-	return name, slices.ContainsFunc(disks, func(number string) bool {
-		flag, _ := os.ReadFile(filepath.Join("/sys/dev/block", number, "queue/rotational")) // Not every disk is a block device.
-		return strings.TrimSpace(string(flag)) == "1"
-	}), errors.Join(err, listErr)
+	return name, slices.ContainsFunc(disks, isRotationalDisk), errors.Join(err, listErr)
+}
+
+// IsRotational reports whether the device of a file is known to lie on a disk that seeks.
+func IsRotational(device uint64) bool {
+	number := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	return slices.ContainsFunc(listWholeDevices(filepath.Join("/sys/dev/block", number), number), isRotationalDisk)
+}
+
+// isRotationalDisk disregards virtio, which sets the flag whatever backs the disk.
+func isRotationalDisk(number string) bool {
+	path, err := filepath.EvalSymlinks(filepath.Join("/sys/dev/block", number))
+	flag, _ := os.ReadFile(filepath.Join(path, "queue/rotational")) // An error is no "1".
+	return err == nil && !strings.Contains(path, "/virtio") && strings.TrimSpace(string(flag)) == "1"
 }
 
 // listWholeDevices returns the numbers of the devices below the partition, mapping or array whose directory in sysfs is

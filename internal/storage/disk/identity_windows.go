@@ -84,3 +84,6 @@ func listExtentDisks(mountPoint []uint16) (names []string) {
 	}
 	return names
 }
+
+// IsRotational reports whether the device of a file is known to lie on a disk that seeks.
+func IsRotational(uint64) bool { return false }

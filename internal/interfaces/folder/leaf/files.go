@@ -102,6 +102,9 @@ func readFile(ctx context.Context, at Location, options ReadOptions, writer Writ
 	if err = cmp.Or(err, syncer.Wait()); err == nil && root.Size != expected.Size {
 		err = localfs.ErrChanged
 	}
+	if sharer, canShare := writer.(sharingWriter); canShare && err == nil {
+		sharer.ShareBlocks(ctx, root, file)
+	}
 	return root, err
 }
 
@@ -125,6 +128,9 @@ func (f Files) Stage(ctx context.Context, at Location, temporaryName string, val
 	} else {
 		options := localfs.WriteOptions{
 			Size: value.Root.Size, ModTime: time.Unix(0, value.ModTime), IsExecutable: value.IsExecutable, Template: at.Name, WaitForBatch: at.WaitForBatch,
+		}
+		if sharer, canShare := reader.(sharingReader); canShare {
+			options.UseDurable = func(file localfs.File) { sharer.ShareBlocks(ctx, file) }
 		}
 		err = localfs.WriteFile(at.Parent, temporaryName, options, func(output io.Writer) error {
 			_, err := reader.WriteTo(contextWriter{ctx, output})

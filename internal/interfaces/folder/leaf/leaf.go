@@ -7,6 +7,7 @@ package leaf
 import (
 	"context"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
@@ -50,6 +51,16 @@ type Reader interface {
 	io.ReadCloser
 	io.WriterTo
 }
+
+// sharingWriter and sharingReader can free the space that a stored tree takes beside a durable file with its bytes.
+type (
+	sharingWriter interface {
+		ShareBlocks(ctx context.Context, root tree.Root, file syscall.Conn)
+	}
+	sharingReader interface {
+		ShareBlocks(ctx context.Context, file syscall.Conn)
+	}
+)
 
 // OpenTree opens a complete tree of the folder's project.
 type OpenTree func(tree.Root) (Reader, error)

@@ -29,6 +29,8 @@ type WriteOptions struct {
 	Template string
 	// WaitForBatch, if set, is called between the last write and the fsync. See RunBatch.
 	WaitForBatch func()
+	// UseDurable, if set, is called after the fsync. It must not change the file.
+	UseDurable func(File)
 }
 
 // WriteFile creates a durable, sparse file with the bytes that produce writes. After an error the
@@ -69,7 +71,10 @@ func WriteFile(directory Directory, name string, options WriteOptions, produce f
 		}
 		options.WaitForBatch()
 	}
-	return file.Sync()
+	if err = file.Sync(); err == nil && options.UseDurable != nil {
+		options.UseDurable(file)
+	}
+	return err
 }
 
 type sparseWriter struct {
