@@ -35,6 +35,7 @@ type Link interface {
 	IsSlow() bool
 	IsLAN() bool
 	IsThrottled() bool
+	IsDownlinkFull() bool
 	LastReceived(class transport.Class) time.Time
 	LastBacklogProgress() time.Time
 	LastHeard() time.Time

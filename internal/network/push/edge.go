@@ -56,7 +56,11 @@ func (e *Edge) getSilenceDeadline() time.Time {
 	if !lastHeard.Before(e.heartbeatTime.Add(heartbeatDuration)) {
 		return time.Time{}
 	}
-	return lastHeard.Add(heartbeatTimeout + e.link.RoundTrip())
+	deadline := lastHeard.Add(heartbeatTimeout + e.link.RoundTrip())
+	if !time.Now().Before(deadline) && e.link.IsDownlinkFull() { // It drops packets, which TCP repeats after a pause.
+		return deadline.Add(heartbeatTimeout)
+	}
+	return deadline
 }
 
 // isSilent reports whether requested heartbeats have stopped, as they do when the remote sleeps.

@@ -21,8 +21,8 @@ const (
 	lateMemory      = 3 * time.Second
 	// The fastest delay rises by one part in driftDivisor of the elapsed time, which covers the drift of two clocks.
 	driftDivisor = 5000
-	// The interval between two moves away from late parents doubles within these bounds, because the cause may be this
-	// device's own downlink. The parent's household is avoided for avoidanceFactor times that interval.
+	// The interval between two moves away from late parents doubles within these bounds, because the cause may still be
+	// near this device. The parent's household is avoided for avoidanceFactor times that interval.
 	minMoveInterval, maxMoveInterval = 4 * time.Second, 4 * time.Minute
 	avoidanceFactor                  = 15
 )
@@ -75,8 +75,8 @@ func (a *avoidance) isAvoided(device claim.DeviceID) bool {
 	return time.Now().Before(a.expiries[device])
 }
 
-// measureBlockLocked leaves a late parent. If most edges are late, the cause is here, and the children leave instead.
-// A late shortcut is paused by its sender.
+// measureBlockLocked leaves a late parent. If the downlink is full or most edges are late, the cause is here, and the
+// children leave instead. A late shortcut is paused by its sender.
 func (p *Pusher) measureBlockLocked(t *pushTree, sender *Edge, received stamp) {
 	if !sender.link.IsSlow() {
 		return
@@ -89,7 +89,7 @@ func (p *Pusher) measureBlockLocked(t *pushTree, sender *Edge, received stamp) {
 		return
 	}
 	switch {
-	case t.areMostEdgesLateLocked():
+	case sender.link.IsDownlinkFull() || t.areMostEdgesLateLocked():
 		p.notifyOverloadLocked()
 	case sender == t.parent:
 		p.avoidParentLocked(t)
@@ -127,7 +127,7 @@ func (p *Pusher) notifyOverloadLocked() {
 		return
 	}
 	p.avoidance.noticeTime = time.Now()
-	p.options.Logger.Debug("pushes arrive late on most edges")
+	p.options.Logger.Debug("pushes are late because of this device")
 	for _, t := range p.trees {
 		for _, child := range t.edges {
 			if child.isChild[t.project] && child.link.IsSlow() {

@@ -30,6 +30,7 @@ type Link interface {
 	IsSlow() bool
 	IsLAN() bool
 	IsThrottled() bool
+	IsDownlinkFull() bool
 	LastReceived(class transport.Class) time.Time
 	LastHeard() time.Time
 	KeepAlive()

@@ -26,6 +26,7 @@ func (recordingLink) RoundTrip() time.Duration                 { return 20 * tim
 func (l recordingLink) MinRoundTrip() time.Duration            { return l.RoundTrip() }
 func (recordingLink) IsSlow() bool                             { return true }
 func (recordingLink) IsLAN() bool                              { return false }
+func (recordingLink) IsDownlinkFull() bool                     { return false }
 func (recordingLink) IsThrottled() bool                        { return false }
 func (recordingLink) LastReceived(transport.Class) time.Time   { return time.Now() }
 func (recordingLink) LastHeard() time.Time                     { return time.Now() }

@@ -28,16 +28,15 @@ func TestChildrenLeaveASlowForwarder(t *testing.T) {
 	}
 }
 
-func TestDeviceWithASlowDownlinkChangesItsParentRarely(t *testing.T) {
-	runCrew(t, listRates(12, 1), 13, func(c *crew) {
-		const typeSubscribe, slowIndex = 0x1a, 12
+func TestDeviceWithASlowDownlinkKeepsItsParent(t *testing.T) {
+	runCrew(t, listRates(4, 1), 5, func(c *crew) {
+		const typeSubscribe, slowIndex = 0x1a, 4
 		c.measureEdits(c.Nodes, 2*time.Second)
 		c.Advance(10 * time.Second)
 		subscriptionCount := c.countMessages(typeSubscribe)
 		c.households[slowIndex].SetRates(homeRate, homeRate/8)
-		c.measureEdits(c.Nodes[:slowIndex], 24*time.Second)
-		// Three moves fit into that time, and each may pass a standby before the preferred link has settled.
-		requireAtMost(c.t, "changes of a parent", 6, subscriptionCount.Load()/2)
+		c.measureEdits(c.Nodes[:slowIndex], 10*time.Second)
+		requireAtMost(c.t, "changes of a parent", 0, subscriptionCount.Load()/2)
 	})
 }
 

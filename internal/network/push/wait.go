@@ -13,6 +13,9 @@ const (
 	// or after gapDelay if the tree may not reach this device.
 	pushDelay, maxPushDelay   = 150 * time.Millisecond, 400 * time.Millisecond
 	nearbyPushDelay, gapDelay = 50 * time.Millisecond, time.Millisecond
+	// Behind a full downlink it waits for congestedPushDelay and two present round trips, up to maxCongestedPushDelay.
+	// The announcement is probably late, and a pull would fill the downlink further, from yet another sender.
+	congestedPushDelay, maxCongestedPushDelay = 800 * time.Millisecond, 3 * time.Second
 	// A parent on the LAN has lanRepairTimeout to repair a failed push for its household.
 	lanRepairTimeout = 1500 * time.Millisecond
 	// A download waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits.
@@ -50,16 +53,32 @@ func (p *Pusher) RecordRemoteEdit(project claim.ProjectID, sender Link) Wait {
 		return Wait{Delay: gapDelay, Timeout: pushDelay, Nearby: sender.Remote()}
 	}
 	if t.parent != nil && t.parent.link.IsLAN() { // It repairs a failed push for the household.
-		return Wait{Delay: pushDelay, Timeout: lanRepairTimeout, Nearby: t.parent.link.Remote()}
+		wait := Wait{Delay: pushDelay, Timeout: lanRepairTimeout, Nearby: t.parent.link.Remote()}
+		if t.isDownlinkFullLocked() {
+			wait.Timeout += maxCongestedPushDelay
+		}
+		return wait
 	}
 	timeout := pushDelay
 	for _, other := range t.edges {
 		timeout = max(timeout, min(pushDelay+other.link.MinRoundTrip(), maxPushDelay))
 	}
+	if t.parent != nil && t.parent.link.IsDownlinkFull() {
+		timeout = min(congestedPushDelay+2*t.parent.link.RoundTrip(), maxCongestedPushDelay)
+	}
 	if sender.IsSlow() {
 		return Wait{Delay: timeout, Timeout: timeout}
 	}
 	return Wait{Delay: nearbyPushDelay, Timeout: timeout, Nearby: sender.Remote()}
+}
+
+func (t *pushTree) isDownlinkFullLocked() bool {
+	for _, edge := range t.edges {
+		if edge.link.IsSlow() {
+			return edge.link.IsDownlinkFull()
+		}
+	}
+	return false
 }
 
 // RecordSkippedEdit follows the arrival of the claim of an edit whose content this follower does not fetch.
@@ -97,6 +116,9 @@ func (p *push) getTimeout() time.Duration {
 	}
 	link := p.sender.link
 	timeout := blockTimeout - min(time.Since(p.blockTime), time.Since(link.LastReceived(transport.ClassEdit)))
+	if timeout <= 0 && link.IsDownlinkFull() {
+		timeout += maxCongestedPushDelay - blockTimeout
+	}
 	if link.IsThrottled() {
 		timeout = max(timeout, blockTimeout)
 	}

@@ -28,3 +28,6 @@ func (l *Link) sampleRates() (hasTraffic bool) {
 	l.rates = sample
 	return max(sample.sendRate, sample.receiveRate) > partialFrameSize
 }
+
+// IsDownlinkFull reports whether the link leaves the LAN, and the household has recently received at about its full rate.
+func (l *Link) IsDownlinkFull() bool { return l.IsSlow() && l.transport.downlink.IsFull() }

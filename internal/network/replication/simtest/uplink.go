@@ -24,6 +24,8 @@ type Household struct {
 	// downlinkIdleTime is when the blocks that are on their way have passed the downlink, less their latency.
 	downlinkIdleTime time.Time
 	receivedBytes    int64
+	// queueTime is when a block last waited for the downlink for as long as senders let bulk data wait.
+	queueTime time.Time
 }
 
 // withheldRetryDelay is the mean time after which an uplink checks the downlinks again.
@@ -48,7 +50,21 @@ func (h *Household) addBlock(byteCount int, startTime time.Time) time.Duration {
 	}
 	h.downlinkIdleTime = h.downlinkIdleTime.Add(time.Duration(byteCount) * time.Second / time.Duration(h.downlinkRate.Load()))
 	h.receivedBytes += int64(byteCount)
+	if time.Until(h.downlinkIdleTime) >= maxDownlinkDelays[transport.ClassBulk] {
+		h.queueTime = time.Now()
+	}
 	return max(time.Until(h.downlinkIdleTime), 0)
+}
+
+func (l *link) IsDownlinkFull() bool {
+	const recentDuration = 300 * time.Millisecond
+	home := l.findHousehold()
+	if home == nil {
+		return false
+	}
+	home.mutex.Lock()
+	defer home.mutex.Unlock()
+	return time.Since(home.queueTime) < recentDuration
 }
 
 // findDestination returns the household whose downlink the message takes, or nil.

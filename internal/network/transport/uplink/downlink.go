@@ -80,6 +80,13 @@ func (d *Downlink) GetMeasuredRate() int64 {
 	return int64(d.household.meter.getMeasuredRate())
 }
 
+// IsFull is the present DownlinkStatus.IsFull.
+func (d *Downlink) IsFull() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.household.meter.isFull(time.Now())
+}
+
 // getCapacity returns Rate if that is the limit, and otherwise 0.
 func (s DownlinkStatus) getCapacity() int64 {
 	if s.IsSaturated {
