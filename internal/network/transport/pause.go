@@ -47,6 +47,7 @@ func (f *reportFlood) startFlood(linkDirection direction, report uplink.Report) 
 	f.startCount++
 	id := f.instance + f.startCount
 	f.mutex.Unlock()
+	report.Origin = f.instance
 	f.forwardReport(id, appendReport(append(binary.BigEndian.AppendUint64(nil, id), byte(linkDirection)), report), nil)
 }
 
@@ -94,13 +95,15 @@ func (l *Link) handlePause(payload []byte) error {
 }
 
 func appendReport(buffer []byte, report uplink.Report) []byte {
-	buffer = binary.AppendUvarint(appendPause(buffer, report.Pause), uint64(report.Size))
+	buffer = binary.AppendUvarint(appendPause(binary.BigEndian.AppendUint64(buffer, report.Origin), report.Pause), uint64(report.LinkCount))
+	buffer = binary.AppendUvarint(buffer, uint64(report.Size))
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(report.Age.Microseconds())), uint64(report.QueueDelay.Microseconds()))
 }
 
 func readReport(decoder *codec.Decoder) uplink.Report {
 	return uplink.Report{
-		Pause: readPause(decoder), Size: int(decoder.ReadBounded(math.MaxInt32)), Age: readMicroseconds(decoder), QueueDelay: readMicroseconds(decoder),
+		Origin: decoder.ReadUint64(), Pause: readPause(decoder), LinkCount: int(decoder.ReadBounded(1 << 20)),
+		Size: int(decoder.ReadBounded(math.MaxInt32)), Age: readMicroseconds(decoder), QueueDelay: readMicroseconds(decoder),
 	}
 }
 

@@ -19,7 +19,7 @@ func TestReportIsAcceptedOnceOnAnyLink(t *testing.T) {
 
 func TestReportsAndBlockHeadersSurviveEncoding(t *testing.T) {
 	const millisecond = time.Millisecond
-	report := uplink.Report{Pause: uplink.Pause{Duration: 30 * millisecond, Slack: -time.Second}, Size: 70_000, Age: 90 * millisecond, QueueDelay: 4 * millisecond}
+	report := uplink.Report{Pause: uplink.Pause{Duration: 30 * millisecond, Slack: -time.Second}, Origin: 1 << 60, LinkCount: 3, Size: 70_000, Age: 90 * millisecond, QueueDelay: 4 * millisecond}
 	testutil.RequireIdentical(t, "report", report, readReport(codec.NewDecoder(appendReport(nil, report))))
 	progress := uplink.Progress{Size: 3, SendClock: 1000 * time.Hour, UplinkDelay: 9 * millisecond, RemainingSize: 5 << 10, Slack: -20 * millisecond}
 	block := uplink.Block{Kind: uplink.BlockData, Message: &uplink.Message{ID: 8, Data: make([]byte, 10)}, Data: make([]byte, 3), Progress: progress}

@@ -11,7 +11,7 @@ const (
 	// A source gets pauses for pausedSourceLifetime after its last block of bulk data or of an unfinished edit.
 	pausedSourceLifetime = 3 * time.Second
 	// A source counts in DownlinkStatus.SourceCount for countedSourceLifetime after its last block.
-	countedSourceLifetime = 750 * time.Millisecond
+	countedSourceLifetime = 1000 * time.Millisecond
 )
 
 // Downlink is the receiving side of the links outside the LAN. It measures the household's downlink, and has the other
@@ -28,7 +28,9 @@ type Downlink struct {
 // NewDownlink returns a Downlink without sources. notifyLAN passes a report to HandleReport on the other devices of the
 // LAN, and must not block.
 func NewDownlink(notifyLAN func(Report)) *Downlink {
-	return &Downlink{household: householdLink{notifyLAN: notifyLAN}, epoch: time.Now()}
+	d := &Downlink{epoch: time.Now()}
+	d.household = newHouseholdLink(notifyLAN, d.countBulkSourcesLocked)
+	return d
 }
 
 // Source is the Downlink's state of one link.
@@ -61,7 +63,8 @@ func (d *Downlink) SetAnnouncedRate(rate int64) {
 
 // DownlinkStatus is what a receiver tells a sender about its downlink.
 type DownlinkStatus struct {
-	// SourceCount is the number of links outside the LAN on which it gets blocks of the acknowledged class.
+	// SourceCount is, for bulk data, the number of links on which the household gets some. For an edit it is one more
+	// than the number of unfinished edits of a higher rank that the device gets on other links.
 	SourceCount int
 	// Rate is the highest known one in bytes per second, or 0. IsSaturated is set if a queue has shown that it is the
 	// downlink's limit, and IsFull while the household's traffic is near it.
@@ -105,16 +108,20 @@ func (s *Source) HandleBlock(class Class, progress Progress) (status DownlinkSta
 	if progress.Size > 0 {
 		s.recordDataLocked(class, progress, queueDelay, now)
 	}
+	otherCount := d.household.countOtherLinks(now)
+	if otherCount > 0 {
+		status.PauseDelay = referenceRoundTrip
+	}
 	for _, source := range d.listSourcesLocked(now) {
-		if now.Sub(source.blockTimes[class]) < countedSourceLifetime {
-			status.SourceCount++
-		}
 		if source != s && source.hasBulk(now) {
 			status.PauseDelay = max(status.PauseDelay, source.roundTrip)
 		}
+		if source == s || (source.isSendingEdit(now) && source.editDeadline.Before(s.editDeadline)) {
+			status.SourceCount++
+		}
 	}
-	if now.Sub(d.household.receivedReportTime) < pausedSourceLifetime {
-		status.PauseDelay = max(status.PauseDelay, referenceRoundTrip)
+	if class == ClassBulk {
+		status.SourceCount = d.countBulkSourcesLocked(now) + otherCount
 	}
 	meter := &d.household.meter
 	status.Rate, status.IsSaturated, status.IsFull = int64(meter.getRate()), meter.getCapacity() > 0, meter.isFull(now)
@@ -124,7 +131,8 @@ func (s *Source) HandleBlock(class Class, progress Progress) (status DownlinkSta
 
 func (s *Source) recordDataLocked(class Class, progress Progress, queueDelay time.Duration, now time.Time) {
 	d := s.downlink
-	d.household.recordBlock(progress.Size, now.Add(-queueDelay), now, subtractUplinkDelay(queueDelay, progress.UplinkDelay), now)
+	downlinkDelay := subtractUplinkDelay(queueDelay, progress.UplinkDelay)
+	d.household.recordBlock(progress.Size, now.Add(-queueDelay), now, downlinkDelay, now)
 	if s.blockTimes[class] = now; !s.isListed {
 		s.isListed, d.sources = true, append(d.sources, s)
 	}
@@ -135,6 +143,7 @@ func (s *Source) recordDataLocked(class Class, progress Progress, queueDelay tim
 		s.editDeadline = time.Time{}
 	}
 	d.pauseSourcesLocked(d.household.chargeEdit(progress, &s.prepaidSize, now), s, now)
+	d.pauseSourcesLocked(d.household.chargeDelay(downlinkDelay, now), s, now)
 }
 
 // HandleReport takes the report of another device on the LAN.
@@ -164,6 +173,19 @@ func (d *Downlink) pauseSourcesLocked(pause Pause, editSource *Source, now time.
 
 func (s *Source) hasBulk(now time.Time) bool {
 	return now.Sub(s.blockTimes[ClassBulk]) < pausedSourceLifetime
+}
+
+func (s *Source) isSendingEdit(now time.Time) bool {
+	return !s.editDeadline.IsZero() && now.Sub(s.blockTimes[ClassEdit]) < countedSourceLifetime
+}
+
+func (d *Downlink) countBulkSourcesLocked(now time.Time) (count int) {
+	for _, source := range d.sources {
+		if now.Sub(source.blockTimes[ClassBulk]) < countedSourceLifetime {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *Downlink) listSourcesLocked(now time.Time) []*Source {

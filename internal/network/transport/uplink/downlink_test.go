@@ -79,3 +79,28 @@ func TestBlocksThatAStallHasBunchedDoNotRaiseTheRate(t *testing.T) {
 		}
 	})
 }
+
+func TestEditThatCongestionDelaysStopsBulkData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		downlink := NewDownlink(func(Report) {})
+		bulk, edit := addRecordingSource(downlink), addRecordingSource(downlink)
+		edit.HandleBlock(ClassEdit, Progress{})
+		bulk.receiveBlocks(ClassBulk, 2_000_000, 0)
+		time.Sleep(millisecond)
+		edit.HandleBlock(ClassEdit, Progress{Size: 1000})
+		testutil.RequireIdentical(t, "pause", delayPauseDuration, bulk.pauseSum)
+	})
+}
+
+func TestSourceCountIncludesTheOtherDevicesOfTheHousehold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		downlink := NewDownlink(func(Report) {})
+		source := addRecordingSource(downlink)
+		for _, origin := range []uint64{1, 2, 2} {
+			downlink.HandleReport(Report{Size: minUsageSize, Origin: origin, LinkCount: 5})
+		}
+		testutil.RequireIdentical(t, "source count", 11, source.receiveBlocks(ClassBulk, 10_000, 0).SourceCount)
+		time.Sleep(usageLifetime)
+		testutil.RequireIdentical(t, "later source count", 1, source.receiveBlocks(ClassBulk, 10_000, 0).SourceCount)
+	})
+}

@@ -6,6 +6,8 @@ import "time"
 const (
 	usageInterval = 100 * time.Millisecond
 	minUsageSize  = 16 << 10
+	// usageLifetime is how long the links of a report count.
+	usageLifetime = 1500 * time.Millisecond
 )
 
 // Report is what a device tells the others on its LAN about one direction of their link to the internet.
@@ -15,6 +17,9 @@ type Report struct {
 	// Size bytes have passed the link within the last Age, the last of them behind a queue of QueueDelay.
 	Size            int
 	Age, QueueDelay time.Duration
+	// With a Size, LinkCount is the number of links on which the device that Origin stands for moves bulk data.
+	Origin    uint64
+	LinkCount int
 }
 
 // householdLink is what a device knows about one direction of its household's link to the internet. Its owner's lock guards it.
@@ -23,11 +28,36 @@ type householdLink struct {
 	notifyLAN func(Report)
 	meter     rateMeter
 	debt      pauseDebt
+	// pauseEnd is when the pauses of all devices end for bulk data.
+	pauseEnd time.Time
 	// unreportedSize bytes have passed since unreportedTime.
 	unreportedSize int
 	unreportedTime time.Time
-	// reportTime is when this device last reported its traffic, and receivedReportTime when another one did.
-	reportTime, receivedReportTime time.Time
+	reportTime     time.Time
+	// countLinks returns this device's Report.LinkCount, and usages has the recent ones of the others, by origin.
+	countLinks func(now time.Time) int
+	usages     map[uint64]deviceUsage
+}
+
+type deviceUsage struct {
+	linkCount int
+	expiry    time.Time
+}
+
+func newHouseholdLink(notifyLAN func(Report), countLinks func(now time.Time) int) householdLink {
+	return householdLink{notifyLAN: notifyLAN, countLinks: countLinks, usages: map[uint64]deviceUsage{}}
+}
+
+// countOtherLinks returns the number of links on which the household's other devices move bulk data.
+func (h *householdLink) countOtherLinks(now time.Time) (count int) {
+	for origin, usage := range h.usages {
+		if now.After(usage.expiry) {
+			delete(h.usages, origin)
+		} else {
+			count += usage.linkCount
+		}
+	}
+	return count
 }
 
 // recordBlock takes size bytes of this device. The other parameters are those of rateMeter.addBytes.
@@ -41,14 +71,16 @@ func (h *householdLink) recordBlock(size int, earliestTime, endTime time.Time, q
 	}
 	h.unreportedSize += size
 	if age := now.Sub(h.unreportedTime); h.unreportedSize >= minUsageSize && now.Sub(h.reportTime) >= usageInterval {
-		h.notifyLAN(Report{Size: h.unreportedSize, Age: age, QueueDelay: queueDelay})
+		h.notifyLAN(Report{Size: h.unreportedSize, Age: age, QueueDelay: queueDelay, LinkCount: h.countLinks(now)})
 		h.unreportedSize, h.reportTime = 0, now
 	}
 }
 
 func (h *householdLink) recordReport(report Report, now time.Time) {
+	h.pauseEnd = extendPause(h.pauseEnd, report.Pause.Duration, now)
 	if report.Size > 0 {
-		h.receivedReportTime = now
+		h.countOtherLinks(now) // It removes the expired ones.
+		h.usages[report.Origin] = deviceUsage{report.LinkCount, now.Add(usageLifetime)}
 		h.meter.addRecentBytes(report.Size, now)
 		h.meter.addBytes(report.Size, now.Add(-report.Age), now, report.QueueDelay)
 	}
@@ -56,8 +88,21 @@ func (h *householdLink) recordReport(report Report, now time.Time) {
 
 // chargeEdit returns the pause for a block of an edit, after it has told the LAN. Its Duration is 0 if none is due.
 func (h *householdLink) chargeEdit(progress Progress, prepaidSize *int, now time.Time) Pause {
-	pause := Pause{Duration: h.debt.chargeBlock(progress, prepaidSize, h.meter.getCapacity(), now), Slack: progress.Slack}
+	return h.announcePause(Pause{Duration: h.debt.chargeBlock(progress, prepaidSize, h.meter.getCapacity(), now), Slack: progress.Slack}, now)
+}
+
+// chargeDelay is chargeEdit for the time that the block has waited on its way.
+func (h *householdLink) chargeDelay(queueDelay time.Duration, now time.Time) Pause {
+	missing := delayPauseDuration - max(h.pauseEnd.Sub(now), 0)
+	if queueDelay < minPausingDelay || missing < prepaidDuration || h.meter.getCapacity() == 0 {
+		return Pause{}
+	}
+	return h.announcePause(Pause{Duration: missing, Slack: MaxSlack}, now)
+}
+
+func (h *householdLink) announcePause(pause Pause, now time.Time) Pause {
 	if pause.Duration > 0 {
+		h.pauseEnd = extendPause(h.pauseEnd, pause.Duration, now)
 		h.notifyLAN(Report{Pause: pause})
 	}
 	return pause

@@ -139,6 +139,7 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 		"downlink, document":  {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10, documentInterval: 5 * time.Second},
 		"downlink, fast":      {megabits: 100, deviceCount: 3, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond},
 		"downlink, 8 devices": {megabits: 20, deviceCount: 8, remoteCount: 4, editRate: 10},
+		"downlink, 48 links":  {megabits: 20, deviceCount: 6, remoteCount: 8, editRate: 14, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, isSporadic: true, minShare: 0.88},
 		"downlink, foreign": {megabits: 20, deviceCount: 1, remoteCount: 4, foreignQueue: 100 * millisecond,
 			minShare: 0.035},
 		"short buffer, uplink":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 2, editRate: 3, minShare: 0.88, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},

@@ -45,8 +45,7 @@ type jitterEstimator struct {
 type jitterSample struct {
 	delaySample
 	target time.Duration
-	// isWindowLimited is set if a window has held the link back although neither household's link is full, and
-	// no edit has paused it.
+	// isWindowLimited is set if a window has held the link back although neither household's link is full.
 	isWindowLimited bool
 	rates           householdRates
 }
@@ -60,7 +59,7 @@ func (e *jitterEstimator) addSample(sample jitterSample) (startsTrial bool) {
 	}
 	duration := sample.now.Sub(e.epochStart)
 	epochDuration := max(minJitterEpochDuration, jitterEpochRoundCount*sample.baseRoundTrip)
-	if e.ackedSize += int(sample.ackedSize); len(e.delays) < maxJitterSampleCount {
+	if e.ackedSize += int(sample.ackedSize); len(e.delays) < maxJitterSampleCount && !sample.isPaused {
 		e.delays = append(e.delays, sample.queueDelay)
 	}
 	if e.hasOtherLimit = e.hasOtherLimit || !sample.isWindowLimited; duration < epochDuration || len(e.delays) < minJitterSampleCount {

@@ -20,10 +20,9 @@ const (
 	minSaturationDelay = 15 * time.Millisecond
 	maxSaturatedGrowth = 1.5
 
-	// The link is full while the mean rate of about the last recentRateDuration is minFullShare of the highest one. An
-	// announced rate can be too high by maxAnnouncedError.
-	recentRateDuration              = 400 * time.Millisecond
-	minFullShare, maxAnnouncedError = 0.7, 1.25
+	// The link is full while the mean rate of about the last recentRateDuration is minFullShare of the highest one.
+	recentRateDuration = 400 * time.Millisecond
+	minFullShare       = 0.72
 	// minFullRate, in bytes per second, is more than the traffic of windows that another program has driven to their minimum.
 	minFullRate = 80 << 10
 )
@@ -86,8 +85,7 @@ func (m *rateMeter) getRecentRate(now time.Time) float64 {
 
 // isFull reports whether the household's traffic has recently come near the highest known rate.
 func (m *rateMeter) isFull(now time.Time) bool {
-	rate := max(m.announcedRate/maxAnnouncedError, m.getMeasuredRate())
-	return m.getRecentRate(now) >= max(minFullShare*rate, minFullRate)
+	return m.getRecentRate(now) >= max(minFullShare*m.getRate(), minFullRate)
 }
 
 // getCapacity returns 0 unless traffic has filled the link at about its highest rate.

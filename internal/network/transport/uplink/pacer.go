@@ -9,6 +9,8 @@ const (
 	// that approaches that delay within two round trips. The rate has no memory, so contention cannot wear it down.
 	editTargetDelay = 20 * time.Millisecond
 	minEditGain     = 0.85
+	// Beyond contendedQueueDelay, an edit divides that rate by its position among those that the receiver gets.
+	contendedQueueDelay = 30 * time.Millisecond
 	// While the queue is empty, the rate is high enough to find a greater capacity soon, also on a distant link.
 	emptyQueueDelay, emptyQueueGain = 5 * time.Millisecond, 1.2
 	// Acknowledgments come in bursts when the way back is busy, so the bulk data of all links is paced too.

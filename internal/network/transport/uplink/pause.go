@@ -11,6 +11,9 @@ const (
 	MaxPauseDuration = 400 * time.Millisecond
 	// An edit pays in advance for up to prepaidDuration of its remaining bytes, in steps of half of that.
 	prepaidDuration = 60 * time.Millisecond
+	// An edit that trickles through a congested link buys little that way. So a block that has waited for minPausingDelay,
+	// as after repeated losses, stops bulk data for the next delayPauseDuration.
+	minPausingDelay, delayPauseDuration = time.Second, 300 * time.Millisecond
 	// Small edits add up to a pause of minPauseDuration, unless maxDebtAge passes between them.
 	minPauseDuration, maxDebtAge = 8 * time.Millisecond, 50 * time.Millisecond
 )
@@ -60,13 +63,14 @@ type pauseClock struct {
 
 // addPause takes a pause at now, which is clock after the scheduler's epoch.
 func (c *pauseClock) addPause(pause Pause, now time.Time, clock time.Duration) {
-	extendEnd := func(end time.Time) time.Time {
-		return now.Add(min(max(end.Sub(now), 0)+pause.Duration, MaxPauseDuration))
-	}
-	c.bulkEnd = extendEnd(c.bulkEnd)
+	c.bulkEnd = extendPause(c.bulkEnd, pause.Duration, now)
 	if pause.Slack < MaxSlack {
-		c.editEnd, c.editDeadline = extendEnd(c.editEnd), clock+pause.Slack
+		c.editEnd, c.editDeadline = extendPause(c.editEnd, pause.Duration, now), clock+pause.Slack
 	}
+}
+
+func extendPause(end time.Time, duration time.Duration, now time.Time) time.Time {
+	return now.Add(min(max(end.Sub(now), 0)+duration, MaxPauseDuration))
 }
 
 // getEnd returns when the pause ends for message, or the zero time if message is exempt.

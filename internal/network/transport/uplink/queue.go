@@ -25,12 +25,14 @@ const (
 	bulkPacingGain = 1.15
 	// A link whose oldest block is older than two round trips plus stallDelay does not count against the uplink's windows.
 	stallDelay = 150 * time.Millisecond
-	// The minimum of a window, and the rest size for bulk data, are divided among more than maxUnscaledSourceCount senders.
+	// The minimum and the rest size of a window for bulk data are divided among more than maxUnscaledSourceCount senders.
 	maxUnscaledSourceCount = 3
 	// A link counts as lossy for lossyDuration after TCP has lost a segment.
 	lossyDuration = 15 * time.Second
 	// On such a link, up to maxTailProbeCount probes follow the last edit or control message, at least minTailProbeDelay apart.
 	maxTailProbeCount, minTailProbeDelay = 4, 10 * time.Millisecond
+	// kernelDelayMargin covers the time that a block spends outside TCP in an idle process.
+	kernelDelayMargin = 4 * time.Millisecond
 	// statusLifetime is how long a receiver's report of other traffic applies.
 	statusLifetime = 10 * time.Second
 	// peakHalfLife is the decay of Status.PeakRoundTrip.
@@ -147,11 +149,9 @@ func (q *Queue) chooseSettings() windowSettings {
 	if q.class == ClassEdit { // Its minimum is a rate.
 		settings.minSize = min(settings.minSize/min(q.getWeight(), 1), settings.restSize)
 	}
-	if q.sourceCount > maxUnscaledSourceCount { // The floors of all senders add up on the receiver's downlink.
+	if q.class == ClassBulk && q.sourceCount > maxUnscaledSourceCount { // The floors of all senders add up on the receiver's downlink.
 		share := float64(maxUnscaledSourceCount) / float64(q.sourceCount)
-		if settings.minSize *= max(share, 1.0/8); q.class == ClassBulk {
-			settings.restSize *= share
-		}
+		settings.minSize, settings.restSize = settings.minSize*max(share, 1.0/8), settings.restSize*share
 	}
 	return settings
 }
@@ -169,7 +169,11 @@ func (q *Queue) AddPause(pause Pause) {
 	s, now := q.scheduler, time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	previousEnd := getLaterTime(q.link.pauses.bulkEnd, now)
 	q.link.pauses.addPause(pause, now, now.Sub(s.epoch))
+	// The pacer's time stands still. Otherwise a slow source would lose nothing, and all would resume in one burst.
+	bulkPacer := &q.link.bulk.pacer
+	bulkPacer.nextTime = getLaterTime(bulkPacer.nextTime, now).Add(q.link.pauses.bulkEnd.Sub(previousEnd))
 }
 
 // Enqueue takes a message of the queue's class whose Data, Priority and OnDone are set. It returns false if the queue is closed.
@@ -289,8 +293,11 @@ func (q *Queue) HandleAck(ack Ack) error {
 	if q.networkDelay = q.queueDelay; ack.LossCount > q.lossCount {
 		q.lossCount, q.lossTime = ack.LossCount, now
 	}
-	if ack.KernelRoundTrip > 0 && q.isLossy(now) {
-		q.networkDelay = min(q.queueDelay, max(ack.KernelRoundTrip-q.delays.minRoundTrip, 0))
+	if excess := max(ack.KernelRoundTrip-q.delays.minRoundTrip, 0); ack.KernelRoundTrip > 0 {
+		if !q.isLossy(now) { // TCP's average lags behind a growing queue.
+			excess = 2*excess + kernelDelayMargin
+		}
+		q.networkDelay = min(q.queueDelay, excess)
 	}
 	if roundTrip := now.Sub(acked[0].sendTime); roundTrip >= q.getPeakRoundTrip(now) {
 		q.peakRoundTrip, q.peakTime = roundTrip, now
@@ -454,7 +461,7 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) Progre
 func (q *Queue) paceBlock(size int, now time.Time) {
 	if q.class == ClassEdit {
 		delay := subtractUplinkDelay(q.getRecentDelay(now), q.scheduler.getUplinkDelay(now))
-		q.pacer.addEditBlock(q.weighEditBlock(size, now), float64(q.link.downlink.getCapacity()), delay, q.delays.minRoundTrip, now)
+		q.pacer.addEditBlock(q.weighEditBlock(size, delay, now), float64(q.link.downlink.getCapacity()), delay, q.delays.minRoundTrip, now)
 		return
 	}
 	roundTrip := q.delays.minRoundTrip + referenceQueueDelay/2
@@ -462,7 +469,7 @@ func (q *Queue) paceBlock(size int, now time.Time) {
 }
 
 // weighEditBlock returns the size for which the pacer is charged.
-func (q *Queue) weighEditBlock(size int, now time.Time) int {
+func (q *Queue) weighEditBlock(size int, queueDelay time.Duration, now time.Time) int {
 	if now.Sub(getLaterTime(q.pacer.nextTime, q.link.pauses.editEnd)) > burstGap {
 		q.burstStart, q.burstSize = now, 0
 	}
@@ -470,6 +477,9 @@ func (q *Queue) weighEditBlock(size int, now time.Time) int {
 	isOverlapping := now.Sub(q.burstStart) < q.link.downlink.PauseDelay && now.Sub(q.link.downlinkTime) < statusLifetime
 	if q.burstSize > unscheduledSize && isOverlapping {
 		return size * overlapDivisor
+	}
+	if queueDelay > contendedQueueDelay {
+		return size * max(q.sourceCount, 1)
 	}
 	return size
 }

@@ -24,8 +24,9 @@ const (
 	probeInterval  = 100 * time.Millisecond
 )
 
-// maxRecoveryDelay is the wait for retransmissions that does not shrink the window of a lossy link.
-const maxRecoveryDelay = 300 * time.Millisecond
+// A delay that TCP does not see, in the send buffer, a busy process or for a retransmission, shrinks a window only beyond
+// maxHostDelay. A small edit cannot overtake the send buffer, so edits have maxEditHostDelay on a link without losses.
+const maxHostDelay, maxEditHostDelay = 300 * time.Millisecond, 60 * time.Millisecond
 
 // Limiter is the user's upload limit.
 type Limiter interface {
@@ -65,7 +66,8 @@ type Scheduler struct {
 // NewScheduler returns a scheduler without links. It has a timer only while a message waits. notifyLAN passes a
 // report to HandleReport on the other devices of the LAN, and must not block.
 func NewScheduler(limiter Limiter, notifyLAN func(Report)) *Scheduler {
-	s := &Scheduler{limiter: limiter, household: householdLink{notifyLAN: notifyLAN}, epoch: time.Now()}
+	s := &Scheduler{limiter: limiter, epoch: time.Now()}
+	s.household = newHouseholdLink(notifyLAN, func(time.Time) int { return s.countBulkLinksLocked() })
 	s.windows[ClassEdit], s.windows[ClassBulk] = newWindow(uplinkSettings[ClassEdit]), newWindow(uplinkSettings[ClassBulk])
 	s.timer = time.AfterFunc(time.Hour, func() {
 		s.mutex.Lock()
@@ -269,12 +271,15 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 // adjustWindowsLocked gives the acknowledgment of q's blocks up to last to its own window and the uplink's.
 func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int, now time.Time) {
 	sample := delaySample{
-		now: now, sendTime: last.sendTime, queueDelay: max(q.networkDelay, q.queueDelay-maxRecoveryDelay), baseRoundTrip: q.delays.minRoundTrip,
+		now: now, sendTime: last.sendTime, queueDelay: max(q.networkDelay, q.queueDelay-maxHostDelay), baseRoundTrip: q.delays.minRoundTrip,
 		ackedSize: float64(ackedBytes), shareCount: 1, isPathFull: q.link.downlink.IsFull || s.household.meter.isFull(now),
 		canDecrease: float64(q.inFlight) > max(q.window.minSize, float64(q.link.bulk.inFlight)/2),
 	}
+	if q.class == ClassEdit && !q.isLossy(now) {
+		sample.queueDelay = max(q.networkDelay, q.queueDelay-maxEditHostDelay)
+	}
 	if q.class == ClassBulk && q.path.IsShared {
-		sample.shareCount, sample.pathRate, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked(), 1), q.getPathRate(), true
+		sample.shareCount, sample.pathRate, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked()+s.household.countOtherLinks(now), 1), q.getPathRate(), true
 		sample.isPaused = getLaterTime(q.link.pauses.bulkEnd, s.pauses.bulkEnd).After(last.sendTime)
 		s.measureJitterLocked(q, sample)
 		// While the uplink's window is the limit, its queue must not shrink this one, or the first transfer could not use all of it.
@@ -308,7 +313,7 @@ func (s *Scheduler) measureJitterLocked(q *Queue, sample delaySample) {
 	startsTrial := q.link.jitter.addSample(jitterSample{
 		delaySample: sample, target: q.window.getTarget(sample),
 		rates:           householdRates{meter.getRecentRate(sample.now), float64(q.link.downlink.RecentRate)},
-		isWindowLimited: isLimited && !sample.isPathFull && !sample.isPaused,
+		isWindowLimited: (isLimited || sample.isPaused) && !sample.isPathFull,
 	})
 	q.window.isRested = q.window.isRested || startsTrial
 }

@@ -15,7 +15,7 @@ var (
 			minSize: 160 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
 		},
 		ClassBulk: {
-			targetDelay: 8 * time.Millisecond, roundTripDivisor: 10, increment: 8 << 10, canCompete: true,
+			targetDelay: 9 * time.Millisecond, roundTripDivisor: 10, increment: 8 << 10, canCompete: true,
 			minSize: 4 << 10, restSize: 64 << 10, maxSize: 4 * maxWindowSize, halfLife: 2 * time.Second,
 		},
 	}
@@ -25,7 +25,7 @@ var (
 			minSize: 64 << 10, restSize: 512 << 10, maxSize: maxWindowSize, halfLife: 4 * time.Second,
 		},
 		ClassBulk: {
-			targetDelay: 10 * time.Millisecond, roundTripDivisor: 8, increment: 8 << 10, canCompete: true,
+			targetDelay: 11 * time.Millisecond, roundTripDivisor: 8, increment: 8 << 10, canCompete: true,
 			minSize: 512, restSize: 24 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
 		},
 	}

@@ -159,6 +159,7 @@ type (
 
 // notifyOthers passes report to each of devices except that at ownIndex, across a LAN.
 func notifyOthers[Device interface{ HandleReport(Report) }](s *simulation, devices []Device, ownIndex int, report Report) {
+	report.Origin = uint64(ownIndex)
 	for index, device := range devices {
 		if index != ownIndex {
 			s.runAfter(time.Millisecond, func() { device.HandleReport(report) })

@@ -22,7 +22,7 @@ const (
 	// After a rest, the first sample without a queue takes a window to restartShare of its part of the path's rate.
 	restartShare = 0.7
 	// The queue of an edit leaves a paused window pausedShare of that part, so that it fills the link soon afterwards.
-	pausedShare = 0.2
+	pausedShare = 0.7
 
 	// A delay that stays above the target for foreignQueueDuration while a window is at its minimum is another program's
 	// queue. The window then admits competingRate, in bytes per second, until the delay falls or the wall clock reaches
@@ -161,7 +161,7 @@ func (w *window) compete(sample delaySample) bool {
 		w.yieldTime, w.yieldDelay = sample.now, sample.queueDelay
 	}
 	size := min(competingRate*(sample.baseRoundTrip+sample.queueDelay).Seconds(), maxCompetingSize) / float64(sample.shareCount)
-	isForeign := sample.now.Sub(w.yieldTime) > foreignQueueDuration && sample.queueDelay > minForeignDelay && !sample.isPathFull
+	isForeign := sample.now.Sub(w.yieldTime) > foreignQueueDuration && sample.queueDelay > minForeignDelay && !sample.isPathFull && !sample.isPaused
 	if w.competeEnd.IsZero() && isForeign && w.size < size/4 {
 		w.size, w.yieldDelay = max(size, w.minSize), sample.queueDelay
 		// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
