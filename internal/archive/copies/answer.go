@@ -68,6 +68,7 @@ func (s *Service) answerQuery(ctx context.Context, q query) (response answer, er
 	response.incarnation = s.options.CatchUp.Incarnation()
 	response.disks = s.options.GetDiskIdentity()
 	response.statuses, err = s.computeStatuses(ctx, q)
+	response.disks = response.disks.Union(s.options.GetDiskIdentity()) // A disk may have returned meanwhile.
 	return response, err
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -64,4 +66,21 @@ func TestContentOfAnOfflineDiskIsFetchedAgainAfterRepairAfter(t *testing.T) {
 	testutil.WaitUntil(t, func() error { return d.Node.Content().GetTrees(mesh.project).VerifyTree(t.Context(), root) })
 	status := d.Node.Store().ListDisks()[0]
 	testutil.RequireEqual(t, true, !status.IsOnline && time.Now().After(status.RepairTime))
+}
+
+func TestNothingIsFreedThatAVersionOnAnOfflineDiskMayShare(t *testing.T) {
+	mesh, devices := startMesh(t, 3)
+	d := devices[0]
+	freed := d.Node.PutFile(mesh.project, "freed", []byte(generateClip(1)))
+	syncAll(devices...)
+	_, unplug, plug := d.addDisk()
+	mesh.CreateProject("archive", d.Node)
+	d.WriteFile("archive/only copy", generateClip(1)+generateClip(2))
+	unplug()
+	_, err := d.Node.Retention().EvictPath(t.Context(), mesh.project, "freed")
+	testutil.RequireErrorIs(t, store.ErrDiskOffline, err)
+	versions := []completeness.Version{{Root: freed.Content.Root, Permanode: freed.Permanode, Claim: freed.Claim}}
+	testutil.RequireErrorIs(t, store.ErrDiskOffline, d.Node.Retention().FreeCached(t.Context(), mesh.project, versions))
+	plug()
+	testutil.RequireEqual(t, generateClip(1)+generateClip(2), d.ReadFile("archive/only copy"))
 }

@@ -59,6 +59,8 @@ type collection struct {
 	// absentNodes, unless it is nil, collects the nodes of marked trees that are not stored. absentMutex guards it during the marking.
 	absentNodes completeness.NodeSet
 	absentMutex sync.Mutex
+	// checkDisks fails once a node may have been hidden from the marking.
+	checkDisks func() error
 	// check, if not nil, is Erasure.Check.
 	check func() error
 	// removesAbsent makes an erasure also remove the absent candidates, which frees their quarantined records.
@@ -72,15 +74,16 @@ type collection struct {
 func (c *collector) runCollection(ctx context.Context, blobs *store.Store, markProject func(*collection, claim.ProjectID) error, remove func(*collection) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	checkDisks := c.store.WatchDisks()
 	projects, err := c.tracker.ListProjects()
-	if err != nil {
+	if err := cmp.Or(checkDisks(), err); err != nil {
 		return err
 	}
 	elementCount := c.store.Stats().BlobCount
 	for _, project := range projects {
 		elementCount += 2 * c.tracker.CountMissing(project) // its root and that root's absence key
 	}
-	run := &collection{collector: c, blobs: blobs, trees: c.tracker.GetAllTrees(), live: newLiveSet(elementCount)}
+	run := &collection{collector: c, blobs: blobs, trees: c.tracker.GetAllTrees(), live: newLiveSet(elementCount), checkDisks: checkDisks}
 	c.tracker.InstallObserver(run.live)
 	defer c.tracker.InstallObserver(nil)
 	if err := run.markTrees(ctx, run.trees.ListWriterTrees()...); err != nil {
@@ -99,6 +102,9 @@ func (c *collector) runCollection(ctx context.Context, blobs *store.Store, markP
 	}
 	if c.afterMarking != nil {
 		c.afterMarking()
+	}
+	if err := checkDisks(); err != nil {
+		return err
 	}
 	return remove(run)
 }
@@ -149,8 +155,8 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 	for {
 		// A completeness check stops at a valid mark, so it would not queue a repaired node below one.
 		// After the reindex, and until the epoch changes, no valid mark covers an absent node.
-		epoch, checkDisks := c.store.RemovalEpoch(), c.store.WatchDisks()
-		if err := cmp.Or(checkDisks(), checkClaims(ctx)); err != nil {
+		epoch := c.store.RemovalEpoch()
+		if err := checkClaims(ctx); err != nil {
 			return err
 		}
 		if err := c.tracker.ReindexProjects(ctx); err != nil {
@@ -158,7 +164,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 		}
 		lossCount, abortEpoch := c.policy.lossCount.Load(), c.policy.getAbortEpoch()
 		err := c.runCollection(ctx, c.store.InAllScopes(), func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {
-			if err := cmp.Or(checkDisks(), checkClaims(ctx)); err != nil {
+			if err := checkClaims(ctx); err != nil {
 				return err
 			}
 			if c.store.RemovalEpoch() != epoch {
@@ -416,7 +422,7 @@ func (c *collection) FilterUnused(ctx context.Context, candidates []blob.Ref) (u
 		}
 	}
 	c.live.removalMutex.Lock()
-	if err := c.markTrees(ctx, c.live.takeTrees()...); err != nil {
+	if err := cmp.Or(c.markTrees(ctx, c.live.takeTrees()...), c.checkDisks()); err != nil {
 		c.live.removalMutex.Unlock()
 		return nil, nil, err
 	}

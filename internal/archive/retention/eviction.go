@@ -99,11 +99,6 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, step
 }
 
 func (s *Service) attemptEviction(ctx context.Context, project claim.ProjectID, e *eviction, steps evictionSteps) (result apitype.Eviction, err error) {
-	// A version on an offline disk looks absent, so it would need no confirmation.
-	checkDisks := s.store.WatchDisks()
-	if err := checkDisks(); err != nil {
-		return result, err
-	}
 	if e.claims, err = s.versionSets.newSet(); err != nil {
 		return result, err
 	}
@@ -111,7 +106,7 @@ func (s *Service) attemptEviction(ctx context.Context, project claim.ProjectID, 
 		coversProject: steps.isDrop, recordsEmptySet: true,
 		confirm: func(attempt *freeAttempt) error {
 			e.freeAttempt = attempt
-			return cmp.Or(steps.confirm(e), checkDisks())
+			return steps.confirm(e)
 		},
 		record: func(confirmed *versionSet) ([]completeness.Version, error) {
 			if steps.record == nil {

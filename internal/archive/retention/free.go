@@ -26,9 +26,10 @@ type freeSteps struct {
 
 // freeAttempt is one run of freeConfirmed.
 type freeAttempt struct {
-	service *Service
-	project claim.ProjectID
-	steps   freeSteps
+	checkDisks func() error
+	service    *Service
+	project    claim.ProjectID
+	steps      freeSteps
 	// versions is the intent. Between two calls of confirmVersions it has only confirmed versions.
 	versions *versionSet
 	// isOutcomeUnknown is set if a record may take effect in the next recovery, so the intent must stay until then.
@@ -54,7 +55,12 @@ func (s *Service) freeConfirmed(ctx context.Context, project claim.ProjectID, st
 	if err := s.store.CheckWritable(); err != nil {
 		return err
 	}
-	attempt := &freeAttempt{service: s, project: project, steps: steps}
+	// A version on an offline disk looks absent, so it would need no confirmation and would keep none of its chunks.
+	checkDisks := s.store.WatchDisks()
+	if err := checkDisks(); err != nil {
+		return err
+	}
+	attempt := &freeAttempt{service: s, project: project, steps: steps, checkDisks: checkDisks}
 	if attempt.versions, err = s.versionSets.newSet(); err != nil {
 		return err
 	}
@@ -105,6 +111,9 @@ func (a *freeAttempt) confirmVersions(versions []completeness.Version, confirm c
 // recordAndCollect does steps 3 and 4 for confirmed, which is a.versions or a subset.
 func (a *freeAttempt) recordAndCollect(ctx context.Context, confirmed *versionSet) error {
 	if isEmpty, err := confirmed.isEmpty(); err != nil || (isEmpty && !a.steps.recordsEmptySet) {
+		return err
+	}
+	if err := a.checkDisks(); err != nil {
 		return err
 	}
 	s := a.service

@@ -61,9 +61,7 @@ func (s *Store) describeDisk(added *addedDisk) DiskStatus {
 	current := added.current.Load()
 	status := DiskStatus{ID: added.id.String(), Path: *added.path.Load(), IsRemoving: added.isRemoving.Load(), Problem: current.timed.Cause()}
 	status.Directory = s.directory.fs.PathJoin(status.Path, added.id.getDirectoryName())
-	for _, row := range s.listPacksOn(added) {
-		status.PackCount, status.StoredBytes = status.PackCount+1, status.StoredBytes+row.blobBytes
-	}
+	status.PackCount, status.StoredBytes = s.sumPacksOn(added)
 	if status.Problem != nil {
 		if status.OfflineTime = time.Now(); added.offlineTime.Load() != 0 {
 			status.OfflineTime = time.Unix(0, added.offlineTime.Load())

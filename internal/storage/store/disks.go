@@ -171,6 +171,21 @@ func (s *Store) listPacksOn(added *addedDisk) []packRow {
 	return slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool { return s.disks.findAdded(row.name) != added })
 }
 
+// sumPacksOn counts the packs of an added disk, and the bytes of their blobs.
+func (s *Store) sumPacksOn(added *addedDisk) (packCount, storedBytes int64) {
+	s.disks.packsMutex.RLock()
+	defer s.disks.packsMutex.RUnlock()
+	for pack, holder := range s.disks.byPack {
+		if holder != added {
+			continue
+		}
+		if row, _ := s.locations.getPack(pack.id); row.name == pack {
+			packCount, storedBytes = packCount+1, storedBytes+row.blobBytes
+		}
+	}
+	return packCount, storedBytes
+}
+
 // findOfflineDisk returns the disk of a location if that is offline, or else nil.
 func (s *Store) findOfflineDisk(stored location) *addedDisk {
 	if !stored.isPresent() || s.disks.findOffline() == nil {
