@@ -42,10 +42,10 @@ func createHouseholds(mesh *simtest.Mesh, deviceCount int) (households []*simtes
 	return households
 }
 
-// activateProject saves a first edit, after which the keepers link to their parents.
+// activateProject saves a first edit, and waits while the keepers rank each other, dial their parents and settle.
 func activateProject(mesh *simtest.Mesh, project claim.ProjectID, author *simtest.Node) {
 	author.PutFile(project, "first", []byte("first"))
-	mesh.Advance(10 * time.Second)
+	mesh.Advance(20 * time.Second)
 }
 
 // requireEditWithin saves a file, and does not read it before timeout, since a read would pull it.

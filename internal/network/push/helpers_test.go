@@ -43,7 +43,7 @@ func runCrew(t *testing.T, rates []int, keeperCount int, test func(c *crew)) {
 		}
 		c.project = mesh.CreateProject("film", mesh.Nodes[:keeperCount]...)
 		mesh.Nodes[0].PutFile(c.project, "first", []byte("first"))
-		mesh.Advance(10 * time.Second)
+		mesh.Advance(20 * time.Second)
 		test(c)
 	})
 }

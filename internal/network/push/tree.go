@@ -276,6 +276,11 @@ func (p *Pusher) updateTree(t *pushTree) {
 	if t.dialedCount = max(1, min(2*t.dialedCount, len(needed))); len(dialed) < len(needed) {
 		delay = searchInterval
 	}
+	for _, device := range needed {
+		if edge := t.edges[device]; edge != nil && time.Since(edge.openTime) < settleDuration {
+			delay = min(delay, settleDuration-time.Since(edge.openTime))
+		}
+	}
 	dialed = slices.Concat(dialed, t.listCoreDevicesLocked(), t.takeHubsToMeasureLocked())
 	p.scheduleUpdateLocked(t, delay)
 	p.mutex.Unlock()
