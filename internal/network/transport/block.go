@@ -15,13 +15,16 @@ const (
 	blockHeaderSize = 22
 	// The header's clock wraps after 3.5 years in units of blockClockUnit.
 	blockClockUnit, slackUnit = 100 * time.Microsecond, 10 * time.Millisecond
-	remainingSizeUnit         = 1 << 10
+	// delayedAckBit is in the byte of the kind.
+	delayedAckBit     = 0x80
+	remainingSizeUnit = 1 << 10
 )
 
 type blockHeader struct {
-	kind        uplink.BlockKind
-	id          uint32
-	messageSize int
+	kind         uplink.BlockKind
+	id           uint32
+	messageSize  int
+	isAckDelayed bool
 	uplink.Progress
 }
 
@@ -30,7 +33,8 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 	if message == nil {
 		message = &uplink.Message{}
 	}
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(block.Kind)<<24|uint32(len(block.Data)))
+	kind := byte(block.Kind) | selectBit(block.IsAckDelayed, delayedAckBit)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(kind)<<24|uint32(len(block.Data)))
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
 	clock := uint64(block.SendClock / blockClockUnit)
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(clock>>32)), uint32(clock))
@@ -41,7 +45,8 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 
 func decodeBlockHeader(data *[blockHeaderSize]byte) blockHeader {
 	return blockHeader{
-		kind: uplink.BlockKind(data[0]), id: binary.BigEndian.Uint32(data[4:]), messageSize: int(binary.BigEndian.Uint32(data[8:])),
+		kind: uplink.BlockKind(data[0] &^ delayedAckBit), isAckDelayed: data[0]&delayedAckBit != 0,
+		id: binary.BigEndian.Uint32(data[4:]), messageSize: int(binary.BigEndian.Uint32(data[8:])),
 		Progress: uplink.Progress{
 			Size:          int(binary.BigEndian.Uint32(data[:]) & (1<<24 - 1)),
 			SendClock:     time.Duration(binary.BigEndian.Uint64(data[9:])&(1<<40-1)) * blockClockUnit,
@@ -60,15 +65,16 @@ const (
 	ackRateUnit = 1 << 10
 )
 
+func selectBit(isSet bool, bit byte) byte {
+	if isSet {
+		return bit
+	}
+	return 0
+}
+
 func encodeBlockAck(class Class, ack uplink.Ack) []byte {
 	status := ack.Downlink
-	getBit := func(isSet bool, bit byte) byte {
-		if isSet {
-			return bit
-		}
-		return 0
-	}
-	payload := append(make([]byte, 0, 32), getBit(class == ClassBulk, ackBulkBit)|getBit(status.IsSaturated, ackSaturatedBit)|getBit(status.IsFull, ackFullBit))
+	payload := append(make([]byte, 0, 32), selectBit(class == ClassBulk, ackBulkBit)|selectBit(status.IsSaturated, ackSaturatedBit)|selectBit(status.IsFull, ackFullBit))
 	for _, value := range [...]int64{
 		ack.BlockCount, ack.Clock.Microseconds(), ack.HoldTime.Microseconds(),
 		int64(status.SourceCount), status.Rate / ackRateUnit, status.RecentRate / ackRateUnit, status.PauseDelay.Microseconds(),

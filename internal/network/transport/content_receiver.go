@@ -158,13 +158,15 @@ func (r *contentReceiver) acknowledgeBlock(header blockHeader) {
 	r.mutex.Lock()
 	r.blockCount, r.blockTime, r.downlinkStatus = r.blockCount+1, time.Now(), status
 	r.mutex.Unlock()
-	r.link.control.enqueueFrames()
+	if !header.isAckDelayed {
+		r.link.control.enqueueFrames()
+	}
 }
 
-func (r *contentReceiver) getBlockTime() time.Time {
+func (r *contentReceiver) hasPendingAck() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.blockTime
+	return r.ackedCount != r.blockCount
 }
 
 // appendAck appends an acknowledgment of blocks if one is pending.

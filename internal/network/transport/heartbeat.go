@@ -6,12 +6,13 @@ import (
 )
 
 const (
-	heartbeatInterval = 200 * time.Millisecond
-	heartbeatDuration = 30 * time.Second
+	heartbeatInterval   = 200 * time.Millisecond
+	minHeartbeatSilence = 150 * time.Millisecond
+	heartbeatDuration   = 30 * time.Second
 )
 
-// KeepAlive makes a frame pass in each direction every 200 ms, for the next 30 s. LastHeard then shows within a
-// round trip more whether the remote process runs.
+// KeepAlive probes the link whenever it is quiet, for the next 30 s. While the remote process runs, LastHeard is then at
+// most 350 ms and a round trip old.
 func (l *Link) KeepAlive() { l.transport.heartbeats.addLink(l) }
 
 // LastHeard returns when any byte of a message, an acknowledgment or a probe last arrived, or when the link opened.
@@ -48,11 +49,9 @@ func (h *heartbeats) sendProbes() {
 			delete(h.expiries, link)
 			continue
 		}
-		// If the remote side sends the probes, this side's acknowledgments serve the purpose.
-		if !link.isOutbound && now.Sub(link.contentReceivers[ClassEdit].getBlockTime()) < heartbeatInterval {
-			continue
+		if now.Sub(link.LastHeard()) >= minHeartbeatSilence {
+			link.contentSenders[ClassEdit].queue.SendProbe()
 		}
-		link.contentSenders[ClassEdit].queue.SendProbe(heartbeatInterval / 8)
 	}
 	if len(h.expiries) > 0 {
 		time.AfterFunc(heartbeatInterval, h.sendProbes)

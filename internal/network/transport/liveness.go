@@ -17,6 +17,8 @@ const (
 	silentSweepLimit = 3
 	// A link whose round trips are long, because its queues are, gets up to this many more sweeps.
 	maxExtraSilentSweeps = 27
+	// A link that loses packets gets this many more, for TCP's retransmission timeouts.
+	lossySilentSweeps = 4
 	// A link that answers, but takes no block for blockedSweepLimit sweeps, closes. Its messages hold memory that all links share.
 	blockedSweepLimit  = 60
 	unneededSweepLimit = 10
@@ -60,7 +62,8 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 	if isActive {
 		l.controlReceiver.isAckForced.Store(true)
 	}
-	if isActive || l.controlReceiver.hasPendingAck() {
+	hasPendingBlockAck := l.contentReceivers[ClassEdit].hasPendingAck() || l.contentReceivers[ClassBulk].hasPendingAck()
+	if isActive || hasPendingBlockAck || l.controlReceiver.hasPendingAck() {
 		l.control.enqueueFrames()
 	}
 	// Calls have no acknowledgments, so pings watch the link while one waits.
@@ -90,6 +93,9 @@ func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) 
 		l.liveness.silentSweepCount++
 	}
 	limit := silentSweepLimit + min(int(3*max(l.RoundTrip(), edits.PeakRoundTrip, bulk.PeakRoundTrip)/interval), maxExtraSilentSweeps)
+	if edits.IsLossy || bulk.IsLossy {
+		limit += lossySilentSweeps
+	}
 	if l.liveness.silentSweepCount > limit {
 		l.Close(fmt.Errorf("%w for %s", errNoResponse, time.Duration(limit)*interval))
 	}

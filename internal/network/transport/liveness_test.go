@@ -123,6 +123,7 @@ func TestLinkThatTakesNoContentClosesAndReleasesItsMessages(t *testing.T) {
 	done := make(chan struct{})
 	link.SendContent(make([]byte, MaxMessageSize), Priority{Class: ClassEdit}, func() { close(done) })
 	waitUntil(t, "the session to block", func() bool {
+		b.runSweeps(1)
 		return link.contentSenders[ClassEdit].queue.GetStatus().AckedBlockCount > int64(cap(b.messages))
 	})
 	for range blockedSweepLimit {

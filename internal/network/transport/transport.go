@@ -161,7 +161,8 @@ func New(options Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.links, t.sweeper = newLinkTable(t.self), newSweeper(t)
 	t.gossip, t.location = &gossip{transport: t}, &ownLocation{transport: t}
-	t.profiler, t.reportFlood.instance = profiler{transport: t}, t.instance
+	t.profiler = profiler{transport: t}
+	t.reportFlood.origin, t.reportFlood.self = t.instance, [reachedPrefixSize]byte(self[:])
 	t.scheduler = uplink.NewScheduler(&t.uploadLimit, func(report uplink.Report) { t.reportFlood.startFlood(directionUp, report) })
 	t.downlink = uplink.NewDownlink(func(report uplink.Report) { t.reportFlood.startFlood(directionDown, report) })
 	if err := t.listen(); err != nil {

@@ -44,6 +44,7 @@ func TestEditPausesLowerRanksForItsOwnTimeOnTheDownlink(t *testing.T) {
 
 		document.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Minute})
 		smallerEdit.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Second})
+		downlink.HandleReport(Report{Size: 1})
 		edit.receiveBlocks(ClassEdit, 400_000, 10*time.Second)
 		for name, sum := range map[string]time.Duration{"bulk data": bulk.pauseSum, "the document": document.pauseSum, "the LAN": lanPauseSum} {
 			if sum < 192*millisecond || sum > 202*millisecond {

@@ -2,10 +2,12 @@ package uplink
 
 import "time"
 
-// A device reports its traffic to its LAN once in each usageInterval, unless that is below minUsageSize.
+// A device reports its traffic to its LAN once in each usageInterval, unless that is below minUsageSize or
+// minUsageShare of the link's rate.
 const (
-	usageInterval = 100 * time.Millisecond
+	usageInterval = 150 * time.Millisecond
 	minUsageSize  = 16 << 10
+	minUsageShare = 0.03
 	// usageLifetime is how long the links of a report count.
 	usageLifetime = 1500 * time.Millisecond
 )
@@ -70,7 +72,8 @@ func (h *householdLink) recordBlock(size int, earliestTime, endTime time.Time, q
 		h.unreportedTime = earliestTime
 	}
 	h.unreportedSize += size
-	if age := now.Sub(h.unreportedTime); h.unreportedSize >= minUsageSize && now.Sub(h.reportTime) >= usageInterval {
+	minSize := max(minUsageSize, int(minUsageShare*usageLifetime.Seconds()*h.meter.getRate()/2))
+	if age := now.Sub(h.unreportedTime); h.unreportedSize >= minSize && now.Sub(h.reportTime) >= usageInterval {
 		h.notifyLAN(Report{Size: h.unreportedSize, Age: age, QueueDelay: queueDelay, LinkCount: h.countLinks(now)})
 		h.unreportedSize, h.reportTime = 0, now
 	}
@@ -103,7 +106,9 @@ func (h *householdLink) chargeDelay(queueDelay time.Duration, now time.Time) Pau
 func (h *householdLink) announcePause(pause Pause, now time.Time) Pause {
 	if pause.Duration > 0 {
 		h.pauseEnd = extendPause(h.pauseEnd, pause.Duration, now)
-		h.notifyLAN(Report{Pause: pause})
+		if h.countOtherLinks(now); len(h.usages) > 0 { // Otherwise no other device has anything to pause.
+			h.notifyLAN(Report{Pause: pause})
+		}
 	}
 	return pause
 }

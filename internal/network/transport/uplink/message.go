@@ -106,7 +106,7 @@ const (
 	BlockPadding
 )
 
-// Block is the unit that the scheduler releases to a link. The receiver acknowledges each one.
+// Block is the unit that the scheduler releases to a link. The receiver counts them in its acknowledgments.
 type Block struct {
 	Kind BlockKind
 	// Message is nil for BlockProbe.
@@ -115,6 +115,8 @@ type Block struct {
 	Data []byte
 	// IsLast is set on the BlockData that completes its message.
 	IsLast bool
+	// IsAckDelayed lets the receiver acknowledge the block with its next frame, within a second.
+	IsAckDelayed bool
 	Progress
 }
 

@@ -18,6 +18,8 @@ const (
 	blocksPerWindow                = 12
 	// It may be larger, which saves packets, as long as it passes the slower end of its path in blockDuration.
 	blockDuration, minBlocksPerWindow = 3 * time.Millisecond, 2
+	// On a link that does not share the uplink, the first maxDelayedAckSize bytes in flight need no prompt acknowledgment.
+	maxDelayedAckSize = 512 << 10
 	// localBlockSize is the size of the blocks on a link that does not share the uplink.
 	localBlockSize = 992 << 10
 
@@ -56,8 +58,9 @@ type Path struct {
 
 // sentBlock is a released block that is not acknowledged yet.
 type sentBlock struct {
-	size     int
-	sendTime time.Time
+	size         int
+	sendTime     time.Time
+	isAckDelayed bool
 	// acked, unless nil, is closed by the acknowledgment.
 	acked chan struct{}
 }
@@ -245,15 +248,16 @@ func (q *Queue) TakeBlocks() []Block {
 	return blocks
 }
 
-// SendProbe releases a BlockProbe, unless the link has stalled or a block was sent within minInterval.
-func (q *Queue) SendProbe(minInterval time.Duration) {
+// SendProbe releases a BlockProbe, unless the link has stalled.
+func (q *Queue) SendProbe() {
 	q.scheduler.mutex.Lock()
 	defer q.scheduler.mutex.Unlock()
-	q.sendProbeLocked(minInterval, time.Now())
+	q.sendProbeLocked(0, time.Now())
 }
 
 func (q *Queue) sendProbeLocked(minInterval time.Duration, now time.Time) bool {
-	isDue := q.isStarted && !q.isClosed && now.Sub(q.lastSendTime) >= minInterval && (len(q.sent) == 0 || !q.isStalled(now))
+	isAckOverdue := len(q.sent) > 0 && q.isStalled(now) && !q.sent[len(q.sent)-1].isAckDelayed
+	isDue := q.isStarted && !q.isClosed && now.Sub(q.lastSendTime) >= minInterval && !isAckOverdue
 	if isDue {
 		q.releaseLocked(Block{Kind: BlockProbe}, now)
 	}
@@ -299,7 +303,7 @@ func (q *Queue) HandleAck(ack Ack) error {
 		}
 		q.networkDelay = min(q.queueDelay, excess)
 	}
-	if roundTrip := now.Sub(acked[0].sendTime); roundTrip >= q.getPeakRoundTrip(now) {
+	if roundTrip := now.Sub(acked[0].sendTime); roundTrip >= q.getPeakRoundTrip(now) && !acked[0].isAckDelayed {
 		q.peakRoundTrip, q.peakTime = roundTrip, now
 	}
 	ackedBytes := 0
@@ -435,7 +439,9 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) Progre
 		block.RemainingSize = max(q.countRemaining(message.Priority, size), len(rest)-size)
 		block.Slack = min(max(message.deadline-now.Sub(q.scheduler.epoch), -MaxSlack), MaxSlack)
 	}
+	block.IsAckDelayed = !q.path.IsShared && q.path.MaxInFlight == 0 && q.inFlight+size < maxDelayedAckSize
 	if message.isPadding() {
+		block.IsAckDelayed = false
 		block.Kind = BlockPadding
 	}
 	if block.IsLast {
@@ -545,7 +551,7 @@ func (q *Queue) removeLocked(message *Message) {
 func (q *Queue) releaseLocked(block Block, now time.Time) {
 	s := q.scheduler
 	block.SendClock, block.UplinkDelay = now.Sub(s.epoch), s.getUplinkDelay(now)
-	sent := sentBlock{size: len(block.Data), sendTime: now}
+	sent := sentBlock{size: len(block.Data), sendTime: now, isAckDelayed: block.IsAckDelayed}
 	if block.IsLast {
 		sent.acked = block.Message.PaddingAcked
 	}

@@ -4,26 +4,33 @@ import (
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-func TestReportIsAcceptedOnceOnAnyLink(t *testing.T) {
-	flood := reportFlood{instance: 100}
-	flood.startFlood(directionUp, uplink.Report{Size: 1})
-	testutil.RequireIdentical(t, "echo of the own report", false, flood.forwardReport(101, nil, nil))
-	testutil.RequireIdentical(t, "first copy", true, flood.forwardReport(7, nil, nil))
-	testutil.RequireIdentical(t, "second copy", false, flood.forwardReport(7, nil, nil))
+func TestReportIsAcceptedOnceAndSentOnlyToDevicesThatItHasNotReached(t *testing.T) {
+	t.Parallel()
+	peer, reached, other := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps), startPeer(t, 2, useManualSweeps)
+	reachedLink, otherLink := peer.connectTo(t, reached), peer.connectTo(t, other)
+	peer.reportFlood.lanLinks = []*Link{reachedLink, otherLink}
+	// A frame that the remote cannot decode closes its link, which shows where the report went.
+	report := floodedReport{direction: directionDown + 1, sequence: 7, reached: [][reachedPrefixSize]byte{reached.reportFlood.self}}
+	testutil.RequireIdentical(t, "first copy is new", true, peer.reportFlood.forwardReport(report))
+	testutil.RequireIdentical(t, "second copy is new", false, peer.reportFlood.forwardReport(report))
+	waitUntilClosed(t, otherLink)
+	requireDelivery(t, reachedLink, reached)
 }
 
 func TestReportsAndBlockHeadersSurviveEncoding(t *testing.T) {
 	const millisecond = time.Millisecond
 	report := uplink.Report{Pause: uplink.Pause{Duration: 30 * millisecond, Slack: -time.Second}, Origin: 1 << 60, LinkCount: 3, Size: 70_000, Age: 90 * millisecond, QueueDelay: 4 * millisecond}
-	testutil.RequireIdentical(t, "report", report, readReport(codec.NewDecoder(appendReport(nil, report))))
+	flooded := floodedReport{Report: report, direction: directionDown, sequence: 9, reached: [][reachedPrefixSize]byte{{1, 2, 3, 4}}}
+	decodedReport, err := decodeFloodedReport(flooded.encode())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, flooded, decodedReport)
 	progress := uplink.Progress{Size: 3, SendClock: 1000 * time.Hour, UplinkDelay: 9 * millisecond, RemainingSize: 5 << 10, Slack: -20 * millisecond}
-	block := uplink.Block{Kind: uplink.BlockData, Message: &uplink.Message{ID: 8, Data: make([]byte, 10)}, Data: make([]byte, 3), Progress: progress}
-	expected := blockHeader{kind: uplink.BlockData, id: 8, messageSize: 10, Progress: progress}
+	block := uplink.Block{Kind: uplink.BlockData, Message: &uplink.Message{ID: 8, Data: make([]byte, 10)}, Data: make([]byte, 3), Progress: progress, IsAckDelayed: true}
+	expected := blockHeader{isAckDelayed: true, kind: uplink.BlockData, id: 8, messageSize: 10, Progress: progress}
 	status := uplink.DownlinkStatus{SourceCount: 2, Rate: 3 << 20, RecentRate: 1 << 20, IsFull: true, PauseDelay: 75 * millisecond}
 	ack := uplink.Ack{BlockCount: 5, Clock: time.Hour, HoldTime: millisecond, Downlink: status}
 	class, decoded, err := decodeBlockAck(encodeBlockAck(ClassBulk, ack))
