@@ -9,12 +9,15 @@ const (
 	// A ring waits for a dial for at least slowDialDelay before it also dials later successors.
 	slowDialDelay    = 400 * time.Millisecond
 	maxSlowDialDelay = 4 * time.Second
-	// The last maxDialSampleCount successful dials count, until the latest is dialSampleLifetime old.
-	maxDialSampleCount = 4
-	dialSampleLifetime = 30 * time.Second
+	// It also waits for a quarter more than most successful dials take, up to maxUsualDialDelay. A handshake has four round trips.
+	maxUsualDialDelay = time.Second
+	// The last maxDialSampleCount successful dials count. The last overloadSampleCount of them show an overload, until
+	// the latest is dialSampleLifetime old.
+	maxDialSampleCount, overloadSampleCount = 12, 4
+	dialSampleLifetime                      = 30 * time.Second
 )
 
-// dialSamples holds the durations of the last successful dials. If all were slow, the cause is probably this
+// dialSamples holds the durations of the last successful dials. If all recent ones were slow, the cause is probably this
 // device's processor or uplink, which further dials would slow even more.
 type dialSamples struct {
 	durations []time.Duration
@@ -28,8 +31,14 @@ func (s *dialSamples) addSample(duration time.Duration, now time.Time) {
 
 // computeSlowDialDelay returns how long a ring waits for a dial before it also dials later successors.
 func (s *dialSamples) computeSlowDialDelay(now time.Time) time.Duration {
-	if len(s.durations) < maxDialSampleCount || !now.Before(s.expiry) {
+	count := len(s.durations)
+	if count < overloadSampleCount {
 		return slowDialDelay
 	}
-	return min(max(2*slices.Min(s.durations), slowDialDelay), maxSlowDialDelay)
+	usualDuration := slices.Sorted(slices.Values(s.durations))[(count-1)*3/4]
+	delay := min(max(usualDuration*5/4, slowDialDelay), maxUsualDialDelay)
+	if now.Before(s.expiry) {
+		delay = max(delay, min(2*slices.Min(s.durations[count-overloadSampleCount:]), maxSlowDialDelay))
+	}
+	return delay
 }
