@@ -131,10 +131,10 @@ func (s *contentSender) tuneSocket(class Class) {
 	if time.Since(s.tuneTime) < tuneInterval {
 		return
 	}
-	s.tuneTime = time.Now()
 	socket, status := p2phost.GetSocket(s.stream.Conn()), s.queue.GetStatus()
-	if class == ClassEdit || !status.IsLossy {
-		socket.ResetRateEstimate()
+	needsReset := class == ClassEdit || !status.IsLossy
+	if isPostponed := needsReset && socket.ResetRateEstimate(); !isPostponed {
+		s.tuneTime = time.Now()
 	}
 	if class == ClassEdit && status.PathCapacity != s.pathCapacity {
 		s.pathCapacity = status.PathCapacity

@@ -125,8 +125,8 @@ func (o options) runDevice(ctx context.Context) error {
 	if o.index < o.deviceCount-1 { // The devices of a household form a chain, as on the ring of their LAN.
 		go d.connectTo(ctx, o.index+1)
 	}
-	if next := o.index + 1; o.index >= o.deviceCount && next < len(addresses)-o.countForeignHosts() { // So do the others, to measure their rates.
-		go d.connectTo(ctx, next)
+	for remote := o.index + 1; o.index >= o.deviceCount && remote < len(addresses)-o.countForeignHosts(); remote++ {
+		go d.connectTo(ctx, remote) // The remote devices measure their rates on these links.
 	}
 	for remote := o.deviceCount; o.hasReturnBulk && remote < len(addresses)-o.countForeignHosts(); remote++ {
 		if o.index == 0 && !o.isUpload {

@@ -129,7 +129,7 @@ func (o options) runLab(ctx context.Context) error {
 		addresses = append(addresses, endpoint.Forwarded.String())
 		lanAddresses = append(lanAddresses, fmt.Sprintf("192.168.1.%d:%d", 2+index, endpoint.Listen.Port())) // netlab leases them in order.
 	}
-	start := time.Now().Add(3*time.Second + time.Duration(o.lossPercent)*time.Second)
+	start := time.Now().Add(8*time.Second + time.Duration(o.lossPercent)*time.Second)
 	reports := make([]report, len(addresses))
 	children, ctx := errgroup.WithContext(ctx)
 	for index := range addresses {

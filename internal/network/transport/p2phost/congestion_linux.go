@@ -22,14 +22,21 @@ func (s *Socket) PrepareForWAN() {
 }
 
 // ResetRateEstimate makes BBR forget the rate that it has measured, but not its congestion window. It takes the share that
-// the connection last got for the path's rate, and would pace at that long after the other traffic has yielded.
-func (s *Socket) ResetRateEstimate() {
+// the connection last got for the path's rate, and would pace at that long after the other traffic has yielded. It does
+// nothing during a fast recovery, whose reduced window would stay.
+func (s *Socket) ResetRateEstimate() (isRecovering bool) {
+	const recoveryState = 3 // TCP_CA_Recovery
 	s.controlDescriptor(func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if isRecovering = err == nil && info.Ca_state == recoveryState; isRecovering {
+			return
+		}
 		if algorithm, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION); algorithm == "bbr" {
 			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
 		}
 	})
+	return isRecovering
 }
 
 // SetMaxRate bounds TCP's pacing, retransmissions included, at rate bytes per second. 0 means no bound.

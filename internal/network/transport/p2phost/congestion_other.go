@@ -6,7 +6,7 @@ package p2phost
 func (*Socket) PrepareForWAN() {}
 
 // ResetRateEstimate does nothing, because the system's congestion control keeps no rate.
-func (*Socket) ResetRateEstimate() {}
+func (*Socket) ResetRateEstimate() (isRecovering bool) { return false }
 
 // SetMaxRate does nothing, because only Linux lets a socket bound its pacing.
 func (*Socket) SetMaxRate(int64) {}

@@ -58,7 +58,7 @@ func (d *Downlink) NewSource(roundTrip time.Duration, sendPause func(Pause)) *So
 func (d *Downlink) SetAnnouncedRate(rate int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.household.meter.announcedRate = float64(rate)
+	d.household.meter.setAnnouncedRate(rate)
 }
 
 // DownlinkStatus is what a receiver tells a sender about its downlink.

@@ -19,6 +19,8 @@ const (
 	minSaturationShare = 0.6
 	minSaturationDelay = 15 * time.Millisecond
 	maxSaturatedGrowth = 1.5
+	// Up to maxSlowRate, in bytes per second, one edit that is not paced can overflow a buffer of 50 ms.
+	maxSlowRate = 4 << 20
 
 	// The link is full while the mean rate of about the last recentRateDuration is minFullShare of the highest one.
 	recentRateDuration = 400 * time.Millisecond
@@ -67,6 +69,13 @@ func (m *rateMeter) addBytes(size int, startTime, endTime time.Time, queueDelay 
 	isLong := span >= minMeterSpan && m.spanBytes >= minSaturationSize
 	if isLong && queueDelay >= minSaturationDelay && rate >= minSaturationShare*m.getRate() {
 		m.saturatedRate = m.getRate()
+	}
+}
+
+// setAnnouncedRate takes a slow rate for the limit, as the burst that measured it did, until traffic shows a higher one.
+func (m *rateMeter) setAnnouncedRate(rate int64) {
+	if m.announcedRate = float64(rate); rate <= maxSlowRate {
+		m.saturatedRate = max(m.saturatedRate, m.announcedRate)
 	}
 }
 

@@ -106,7 +106,7 @@ func (s *Scheduler) GetMeasuredRate() (rate int64, queueTime time.Time) {
 func (s *Scheduler) SetAnnouncedRate(rate int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.household.meter.announcedRate = float64(rate)
+	s.household.meter.setAnnouncedRate(rate)
 }
 
 // HandleReport takes the report of another device on the LAN.
