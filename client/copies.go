@@ -159,6 +159,11 @@ func (c *Client) DropProject(ctx context.Context, name string) (apitype.Eviction
 	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/drop/"+name, nil, nil)
 }
 
+// DiscardProject is DropProject, except that a peer without write access also frees the work that it could not send.
+func (c *Client) DiscardProject(ctx context.Context, name string) (apitype.Eviction, error) {
+	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/drop/"+name, url.Values{"discard": {"true"}}, nil)
+}
+
 // ReclaimSpace frees the space of aborted writes, and of evicted files that were read again and that another device confirms.
 func (c *Client) ReclaimSpace(ctx context.Context) (apitype.Eviction, error) {
 	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/reclaim", nil, nil)

@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,6 +30,30 @@ var errNewClaims = errors.New("claims were added during the confirmation")
 // nothing and returns errcode.Conflict. It keeps the blobs of the versions that partialVersions excludes.
 // Repeating an interrupted drop finishes it.
 func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (apitype.Eviction, error) {
+	result, err := s.dropProject(ctx, project, false)
+	if errors.Is(err, errcode.Conflict) && s.getOwnRole(project) != catalog.RoleWrite && s.CheckPublished(project) == nil {
+		err = fmt.Errorf(`%w; "pmesh copies" lists the files that no other device has, and --yes discards those that this one may not send`, err)
+	}
+	return result, err
+}
+
+// DiscardProject is DropProject, except that a reader needs no confirmation of what it may not pass on, and a device
+// without access, which counts as no copy, needs none at all.
+func (s *Service) DiscardProject(ctx context.Context, project claim.ProjectID) (apitype.Eviction, error) {
+	return s.dropProject(ctx, project, true)
+}
+
+func (s *Service) getOwnRole(project claim.ProjectID) catalog.Role {
+	return s.options.Catalog.GetRole(s.Policy.options.Self, project)
+}
+
+// isDiscarded reports whether a version or a claim by author is freed without a confirmation.
+func (e *eviction) isDiscarded(author claim.DeviceID) bool {
+	s := e.service
+	return e.discards && (s.getOwnRole(e.project) == catalog.RoleNone || !s.options.Catalog.MayPassOn(s.Policy.options.Self, author, e.project))
+}
+
+func (s *Service) dropProject(ctx context.Context, project claim.ProjectID, discards bool) (apitype.Eviction, error) {
 	if err := s.CheckPublished(project); err != nil {
 		return apitype.Eviction{}, errcode.Conflict.Errorf("nothing was removed, because %w; close or delete such files in a writable mount", err)
 	}
@@ -37,8 +62,11 @@ func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (api
 	}
 	defer s.updatePinWatch(project)
 	return s.runEviction(ctx, project, evictionSteps{
-		isDrop:  true,
-		confirm: func(e *eviction) error { return e.unsubscribeProject(ctx) },
+		isDrop: true,
+		confirm: func(e *eviction) error {
+			e.discards = discards
+			return e.unsubscribeProject(ctx)
+		},
 		record: func(*versionSet) error {
 			return s.writeRecord(ctx, record{action: actionDropProject, project: project})
 		},
@@ -103,6 +131,9 @@ func (s *Service) DropUnlessRequested(ctx context.Context, id claim.ProjectID, s
 // unsubscribeProject confirms the whole project, and ends the subscription.
 func (e *eviction) unsubscribeProject(ctx context.Context) error {
 	s := e.service
+	if e.discards && s.getOwnRole(e.project) == catalog.RoleNone {
+		return e.confirmAndUnsubscribe(ctx) // It can never catch up.
+	}
 	if err := s.options.Syncer.WaitUntilReady(ctx, e.project); err != nil && !errors.Is(err, errcode.NotSubscribed) {
 		// A project that is not ready can be dropped if nothing of it is here.
 		if hasClaims, scanErr := s.hasClaims(e.project); hasClaims || scanErr != nil || ctx.Err() != nil {
@@ -166,10 +197,17 @@ func (e *eviction) confirmNewClaims(ctx context.Context) error {
 			if item.Root.IsEmpty() {
 				return nil
 			}
-			return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove})
+			added := candidate{Version: item.Version, isMove: item.isMove}
+			if e.isDiscarded(item.Author) {
+				return e.addCandidate(ctx, added)
+			}
+			return e.partial.addCandidate(ctx, added)
 		})
 		if err != nil {
 			return err
+		}
+		if e.isDiscarded(source.Author) {
+			return nil
 		}
 		return e.addCandidate(ctx, candidate{Version: completeness.Version{Claim: source.Ref, Root: tree.GetEmptyRoot()}})
 	})

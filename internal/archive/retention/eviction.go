@@ -42,6 +42,8 @@ type eviction struct {
 	*freeAttempt
 	// isDrop is set if the device will not fetch the project again.
 	isDrop bool
+	// discards is set by DiscardProject.
+	discards bool
 	// target is the number of confirmations that a complete copy needs.
 	target int
 	// confirmer is nil until the first query, which follows the wait for the catalog.
@@ -169,8 +171,10 @@ func (e *eviction) confirmCandidates(ctx context.Context) error {
 	return e.confirmVersions(selection.versions, func(added []completeness.Version) ([]completeness.Version, error) {
 		versionsByTarget := map[int][]completeness.Version{e.service.options.MinCopies: selection.claims}
 		for _, version := range added {
-			target := selection.targets[version]
-			if versionsByTarget[target] = append(versionsByTarget[target], version); selection.isReleased[version] {
+			if target := selection.targets[version]; !e.isDiscarded(version.Author) {
+				versionsByTarget[target] = append(versionsByTarget[target], version)
+			}
+			if selection.isReleased[version] {
 				e.releasedCount++
 			}
 		}
@@ -189,8 +193,11 @@ func (e *eviction) requireConfirmations(ctx context.Context, versionsByTarget ma
 			if err != nil {
 				return err
 			}
-			if len(counts) > 0 && slices.Min(counts) < target {
-				return e.newRefusal(versions[slices.Index(counts, slices.Min(counts))], slices.Min(counts), target)
+			// The files follow the claims, and their names tell the user more.
+			for index, count := range slices.Backward(counts) {
+				if count < target {
+					return e.newRefusal(versions[index], count, target)
+				}
 			}
 		}
 	}

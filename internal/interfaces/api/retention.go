@@ -27,12 +27,20 @@ func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.Fet
 
 // dropProject accepts a project without a subscription, whose drop may have been interrupted.
 func (s *Server) dropProject(call *call) (apitype.Eviction, error) {
+	query := call.parseQuery()
+	discards := parseOption(query, "discard", units.ParseBool)
+	if query.err != nil {
+		return apitype.Eviction{}, query.err
+	}
 	project, err := s.peer.ResolveProject(call.ctx, call.operand)
-	if err == nil {
+	if err == nil && s.peer.Catalog().CheckWriteAccess(project) == nil {
 		err = s.waitBrieflyForDrive(call.ctx, project, "")
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return apitype.Eviction{}, err
+	case discards:
+		return s.peer.Retention().DiscardProject(call.ctx, project)
 	}
 	return s.peer.Retention().DropProject(call.ctx, project)
 }

@@ -89,7 +89,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/pin", exchangeJSON(s.pinPath)},
 		{http.MethodPost, "/v1/unpin", exchangeJSON(s.unpinPath)},
 		{http.MethodGet, "/v1/pins", respondJSON(s.listPins)},
-		{http.MethodPost, "/v1/drop/", respondJSON(s.dropProject)},
+		{http.MethodPost, "/v1/drop/", respondJSON(s.dropProject).withQuery("discard")},
 		{http.MethodPost, "/v1/reclaim", respondJSON(s.reclaimSpace).withQuery("cache")},
 		{http.MethodPost, "/v1/purge", exchangeJSON(s.purgePath)},
 		{http.MethodPost, "/v1/prune", exchangeJSON(s.prunePath)},

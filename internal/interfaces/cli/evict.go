@@ -27,7 +27,8 @@ min_copies other devices verify their copies now, or one for a cached copy. The 
 }
 
 func newProjectDropCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var discards bool
+	command := &cobra.Command{
 		Use:   "drop NAME",
 		Short: "Stop holding a project and free its content on this device",
 		Long: `End this device's subscription to a project and free its content. It is refused unless min_copies
@@ -35,9 +36,14 @@ other devices verify, now, that they hold every claim and every file version tha
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(app.completeProject),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, names []string) error {
+			if discards {
+				return app.printEviction(api.DiscardProject(ctx, names[0]))
+			}
 			return app.printEviction(api.DropProject(ctx, names[0]))
 		}),
 	}
+	command.Flags().BoolVar(&discards, "yes", false, "on a device without write access, also discard the files and changes that it could not send")
+	return command
 }
 
 func newReclaimCommand(app *application) *cobra.Command {

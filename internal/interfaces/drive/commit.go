@@ -107,7 +107,7 @@ func (d *Drive) commitRemovalsLocked(ctx context.Context, slots []*slot) {
 			change := namespace.Change{Kind: namespace.ChangeDelete, Path: slashpath.Join(path, s.name), Parent: permanode, Base: s.base.getBase()}
 			change.DriveMark = encodeMark(change.Kind, s.sealRuns())
 			changes[project], deleted[project] = append(changes[project], change), append(deleted[project], s)
-		case err == nil || errors.Is(err, ErrNotFound):
+		case err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, errcode.Forbidden):
 			d.removeSlotLocked(s)
 		default:
 			d.recordFailureLocked(s, err)
@@ -119,7 +119,8 @@ func (d *Drive) commitRemovalsLocked(ctx context.Context, slots []*slot) {
 			if errors.Is(result.Err, namespace.ErrStale) {
 				_, result.Err = d.commitChangeLocked(ctx, project, changes[project][index])
 			}
-			if result.Err == nil {
+			// Without write access the file returns, which loses nothing.
+			if result.Err == nil || errors.Is(result.Err, errcode.Forbidden) {
 				d.removeSlotLocked(slots[index])
 			} else {
 				d.recordFailureLocked(slots[index], result.Err)

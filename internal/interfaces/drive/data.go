@@ -190,6 +190,9 @@ func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID
 	var byteCount int64
 	err = d.runLocked(ctx, func() error {
 		byteCount = 2 * f.extents.countAbsent(written) // The store gets the bytes while the data file still has them.
+		if err := d.checkWriteLocked(f); err != nil {
+			return err
+		}
 		return d.requireSourcesLocked(f)
 	})
 	if err == nil {

@@ -111,12 +111,13 @@ func (d *Drive) resolveOpenLocked(ctx context.Context, request OpenRequest) (n *
 		return nil, nil, ErrStale // The adapter resolves symlinks, so this one has just arrived.
 	case request.IsWriter && n == nil && !f.acceptsWrites():
 		return nil, nil, ErrStale
-	case request.IsWriter && n != nil && n.lockErr != nil:
-		return nil, nil, n.lockErr
-	case n != nil && !request.Truncates:
-		return n, f, d.checkStoredSidecarLocked(ctx, n)
+	case request.IsWriter && n != nil:
+		err = d.checkChangeLocked(ctx, n)
 	}
-	return n, f, nil
+	if n != nil && !request.Truncates && err == nil {
+		err = d.checkStoredSidecarLocked(ctx, n)
+	}
+	return n, f, err
 }
 
 // releaseHandle closes a handle. After the last writer, the file is complete.
@@ -185,10 +186,10 @@ func (d *Drive) changeAttributes(ctx context.Context, request ChangeRequest) (re
 		if result = f.describe(""); !request.SetsSize && !changesMode && (!request.SetsModTime || request.ModTime == f.ModTime) {
 			return nil
 		}
-		if n != nil && n.lockErr != nil && f.writerCount == 0 {
-			return n.lockErr
+		if n != nil && (f.writerCount == 0 || d.isReadOnly(n)) {
+			err = d.checkChangeLocked(ctx, n)
 		}
-		if request.SetsSize && request.Size > 0 {
+		if request.SetsSize && request.Size > 0 && err == nil {
 			err = d.requireSourceLocked(f)
 		}
 		if n != nil && err == nil {

@@ -30,7 +30,7 @@ func (d *Drive) resolveNameLocked(ctx context.Context, remotePath string) (*node
 	case n.bundle != nil && !n.exists():
 		err = bundle.Draft{}.PutMember(bundle.Member{Path: n.getMemberPath()})
 	}
-	if err = cmp.Or(n.lockErr, err); err != nil {
+	if err = cmp.Or(d.checkChangeLocked(ctx, n), err); err != nil {
 		return n, err
 	}
 	return n, d.requireBundleLocked(n)
@@ -87,6 +87,9 @@ func (d *Drive) publishHiddenLocked(ctx context.Context, slots ...*slot) error {
 }
 
 func (d *Drive) removeEntryLocked(ctx context.Context, request RemoveRequest) error {
+	if isDiscarded, err := d.discardChangeLocked(ctx, request.Path); isDiscarded || err != nil {
+		return err
+	}
 	n, err := d.resolveNameLocked(ctx, request.Path)
 	if err == nil {
 		err = d.checkRemovableLocked(ctx, n, request.IsDirectory)

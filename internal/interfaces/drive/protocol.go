@@ -39,6 +39,8 @@ const (
 	ErrFileTooLarge Failure = "the file is too large"
 	ErrNoSpace      Failure = "no space"
 	ErrLocked       Failure = "locked"
+	// ErrReadOnly refuses a change by a member without write access to the project.
+	ErrReadOnly Failure = "the project is read-only on this device"
 	// ErrStale means that the path of a request no longer has its FileID.
 	ErrStale Failure = "the file was replaced"
 	// ErrCatchingUp means that the request may succeed when it is repeated.
@@ -71,7 +73,7 @@ func classifyError(err error) Failure {
 	}
 	return map[errcode.Code]Failure{
 		errcode.NotSubscribed: ErrNotFound, errcode.Invalid: ErrInvalid, errcode.TooLarge: ErrNameTooLong,
-		errcode.DiskFull: ErrNoSpace, errcode.Locked: ErrLocked, errcode.CatchingUp: ErrCatchingUp,
+		errcode.DiskFull: ErrNoSpace, errcode.Locked: ErrLocked, errcode.CatchingUp: ErrCatchingUp, errcode.Forbidden: ErrReadOnly,
 	}[errcode.Classify(err)]
 }
 
@@ -86,7 +88,7 @@ type Attributes struct {
 	// ModTime is in nanoseconds since the Unix epoch. A directory has none.
 	Size, ModTime int64
 	IsExecutable  bool
-	// IsLocked is set if another device holds the lock.
+	// IsLocked is set if another device holds the lock, or this one has no write access.
 	IsLocked bool
 }
 

@@ -189,6 +189,9 @@ func (d *Drive) startJobsLocked(ctx context.Context) (wakeTime time.Time) {
 			removals = append(removals, s)
 		case needsCopy(s):
 			d.startCopyLocked(ctx, f)
+		case !f.IsDirectory && f.Header != headerDatabase && d.peer.Catalog().CheckWriteAccess(f.Project) != nil:
+			// A query may have changed a database or a bundle, which only its job can tell.
+			d.recordFailureLocked(s, d.peer.Catalog().CheckWriteAccess(f.Project))
 		case !d.isSmallLocked(f):
 			d.startJobLocked(ctx, []*file{f}, false)
 		case !d.hasSmallJob && len(smallFiles) < maxJobFileCount && smallBytes < maxJobBytes && (len(smallFiles) == 0 || smallFiles[0].Project == f.Project):

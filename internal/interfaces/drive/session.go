@@ -177,7 +177,7 @@ func (s *Session) Stat(target Target, result *Attributes) error {
 			s.drive.recent.Add(f.ID, f)
 		}
 		if n != nil {
-			*result = n.describe()
+			*result = s.drive.describeLocked(n)
 		} else if f != nil {
 			*result = f.describe("")
 		}
@@ -211,7 +211,7 @@ func (s *Session) List(request ListRequest, result *Page) error {
 			children, result.NextCursor, err = d.listPageLocked(s.ctx, n, request.Cursor)
 		}
 		for _, child := range children {
-			result.Entries = append(result.Entries, child.describe())
+			result.Entries = append(result.Entries, d.describeLocked(child))
 		}
 		return err
 	})

@@ -24,7 +24,7 @@ var errnos = map[drive.Failure]syscall.Errno{
 	drive.ErrNotFound: syscall.ENOENT, drive.ErrExists: syscall.EEXIST, drive.ErrNotDirectory: syscall.ENOTDIR, drive.ErrIsDirectory: syscall.EISDIR,
 	drive.ErrNotEmpty: syscall.ENOTEMPTY, drive.ErrCrossDevice: syscall.EXDEV, drive.ErrNotPermitted: syscall.EPERM, drive.ErrInvalid: syscall.EINVAL,
 	drive.ErrNameTooLong: syscall.ENAMETOOLONG, drive.ErrFileTooLarge: syscall.EFBIG, drive.ErrNoSpace: syscall.ENOSPC, drive.ErrLocked: syscall.EACCES,
-	drive.ErrStale: syscall.ESTALE,
+	drive.ErrStale: syscall.ESTALE, drive.ErrReadOnly: syscall.EROFS,
 }
 
 // Drive sends requests to the drive in the peer, and carries the open files over restarts of the peer.
@@ -153,7 +153,7 @@ func (r request[Argument, Result]) send(d *Drive) (result Result, errno syscall.
 		}
 		_, isAnswered := errors.AsType[rpc.ServerError](err)
 		if errno, isKnown := errnos[drive.GetFailure(err)]; isAnswered && isKnown {
-			if errno == syscall.ENOSPC || errno == syscall.EACCES {
+			if errno == syscall.ENOSPC || errno == syscall.EACCES || errno == syscall.EROFS {
 				d.peer.options.Logger.Error("cannot write", "path", r.subject, "error", err)
 			} else if mayHaveApplied && errno == r.repeatedErrno {
 				return result, 0

@@ -114,8 +114,8 @@ func (c *compound) openName(name string, access uint32, create creation, change 
 			if opened, errno = c.drive.Open(c.ctx, creating, isReader); errno == 0 {
 				return opened, true, statusOK
 			}
-			// A locked file can be read by an open that would create it.
-			isPresent := errno == syscall.EEXIST || errno == syscall.EACCES
+			// A file that cannot be changed can be read by an open that would create it.
+			isPresent := errno == syscall.EEXIST || errno == syscall.EACCES || errno == syscall.EROFS
 			if !isPresent || (create.isExclusive && !c.isRepeatedCreation(remotePath, create.verifier)) {
 				return nil, false, convertErrno(errno)
 			}
@@ -126,8 +126,8 @@ func (c *compound) openName(name string, access uint32, create creation, change 
 			if attributes, _ := c.drive.Stat(c.ctx, request.Target); attributes.Type == apitype.TypeSymlink {
 				return nil, false, nfsv4.NFS4ERR_SYMLINK
 			}
-		case errno == syscall.ENOENT && creationErrno == syscall.EACCES:
-			return nil, false, nfsv4.NFS4ERR_ACCESS
+		case errno == syscall.ENOENT && create.isRequested && creationErrno != syscall.EEXIST:
+			return nil, false, convertErrno(creationErrno)
 		case errno != syscall.ENOENT || !create.isRequested:
 			return opened, false, convertErrno(errno)
 		}
