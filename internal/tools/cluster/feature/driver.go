@@ -52,8 +52,9 @@ type actor struct {
 	// groupIndex and groupSeed are equal for the actors of a project.
 	groupIndex int
 	groupSeed  uint64
-	// runTick, runFinalRound and runAudit may be nil.
+	// runTick, endLoad, runFinalRound and runAudit may be nil.
 	runTick       func(ctx context.Context, tick int)
+	endLoad       func()
 	runFinalRound func(ctx context.Context, round int)
 	runAudit      func(ctx context.Context)
 	// nameCount is the number of names that allocateName has returned.
@@ -85,6 +86,9 @@ func SetUp(ctx context.Context, cluster *launcher.Cluster, plan *schedule.Schedu
 // actor skips the ticks during which it was busy.
 func (d *Driver) RunLoad(ctx context.Context, start time.Time) {
 	d.runActors(func(a *actor) {
+		if a.endLoad != nil {
+			defer a.endLoad()
+		}
 		for tick := 0; a.runTick != nil && tick < d.countTicks(); tick = max(tick, int(time.Since(start)/tickInterval)) + 1 {
 			if timing.SleepUntil(ctx, start.Add(time.Duration(tick)*tickInterval)) != nil {
 				return

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -40,6 +41,8 @@ type mixedMember struct {
 	purger    *purger
 	// folder has an empty root if the peer has no synced folder.
 	folder editor
+	// drive is nil unless the peer saves documents through a writable mount.
+	drive *driveEditor
 	// editCounts maps the path of each document to the number of rows that this member has used.
 	editCounts map[string]int
 }
@@ -68,6 +71,14 @@ func (m *mixedMember) setUpRole(ctx context.Context, recoveryKey string) (err er
 		if err := m.runAction(ctx, history.ActionFollow, "", m.followProject); err != nil {
 			return err
 		}
+	}
+	if (m.roleIndex == evictingKeeperIndex || m.roleIndex == apiFollowerIndex) && canMount() {
+		m.drive = &driveEditor{actor: m.actor}
+		m.endLoad = func() { m.drive.stopMount(os.Interrupt) }
+		if err := m.drive.startMount(ctx); err != nil {
+			return err
+		}
+		m.endLoad() // Its context ends with the setup.
 	}
 	switch {
 	case m.roleIndex <= folderFollowerIndex:
@@ -147,6 +158,8 @@ func (m *mixedMember) editDocument(ctx context.Context, name string, mayCreate b
 	rowIndex := m.roleIndex*maxRoundCount + m.editCounts[name]
 	switch m.editCounts[name]++; {
 	case m.editCounts[name] > maxRoundCount:
+	case m.drive != nil && m.editCounts[name]%3 != 0:
+		m.drive.editRow(ctx, name, rowIndex, m.newRandom(rowIndex))
 	case m.folder.root != "":
 		m.folder.editRow(ctx, name, rowIndex, mayCreate)
 	case !isBundle(name): // A write to a member through the API applies to a version that the client has not read.
