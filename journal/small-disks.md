@@ -28,8 +28,14 @@ their differences to `freeConfirmed`, so the new callers could not get the order
 
 `small_disk_linux_test.go` writes and reads back five times a follower's disk, and imports such a tree through kills.
 
+- `check` and a repeated `put --evict` counted index entries, so copies that had rotted let a user erase the original. Both now have the copies hashed.
+  An import that freed files early therefore makes the keepers read those twice.
+
+## Pins and the download queue
+
+A follower submitted each pinned tree again every second, in case the queue had dropped it. The queue now reports the end of a download, and only a
+drop causes a new walk of the pins. A scan of the missing trees, as a keeper has, was rejected: a follower's list has every file of the project.
+
 ## Next steps
 
-- Retention submits its downloads to the one queue of `fetch`, and has no holder search. It still keeps its own list of pinned
-  trees to submit again, because the queue forgets a download that has stalled. Delete the list once the queue retries.
 - A single file must fit on the disk. Freeing confirmed subtrees of an unfinished write would lift that.

@@ -144,6 +144,21 @@ func TestUnavailableContentIsNamedInListingsAndErrors(t *testing.T) {
 	follower.waitForEntry("film/clip", isComplete)
 }
 
+func TestPinFetchesAVersionWhoseDownloadWasDropped(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	keeper.WriteFile("film/clip", apitest.GenerateContent(1, 100_000))
+	syncAll(devices)
+	keeper.Stop()
+	follower.pin("film/clip")
+	follower.waitForEntry("film/clip", func(entry apitype.Entry) bool { return entry.Availability == apitype.AvailabilityUnavailable })
+	transfers := follower.Node.Replication().ListTransfers()
+	testutil.RequireEqual(t, 1, len(transfers))
+	follower.Node.Replication().AbortDownload(transfers[0].Project, transfers[0].Root)
+	keeper.restart()
+	follower.waitForEntry("film/clip", isComplete)
+}
+
 func (d *device) reclaimCache() {
 	d.t.Helper()
 	_, err := d.ReclaimCache(d.t.Context())
@@ -174,7 +189,7 @@ func TestMembersOfABundleThatAFollowerReadsAreCached(t *testing.T) {
 	}
 }
 
-func TestPinOfMoreFilesThanAWatchRemembers(t *testing.T) {
+func TestPinOfMoreFilesThanTheQueueHolds(t *testing.T) {
 	const fileCount = 6000
 	devices := startMesh(t, 1, 1, 1, nil)
 	keeper, follower := devices[0], devices[1]

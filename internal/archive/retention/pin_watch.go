@@ -1,11 +1,11 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -20,13 +20,15 @@ import (
 )
 
 const (
-	// maxWatchedCount bounds the claims and the trees that a watch remembers. Beyond it, the watch walks the pinned paths again.
+	// maxWatchedCount bounds the claims that a watch has yet to examine. Beyond it, the watch walks the pinned paths again.
 	maxWatchedCount = 4096
-	// pinRetryInterval is the time between two checks of the pinned trees that are not complete.
+	// pinRetryInterval separates the attempts to walk a project that is catching up.
 	pinRetryInterval = time.Second
-	// While the sources stay the same, each pending tree postpones the next request by requestDelayPerTree, and the
-	// check that follows a claim by checkDelayPerTree. So many trees that nobody has cost no more than a few.
-	requestDelayPerTree, checkDelayPerTree = 250 * time.Millisecond, 2 * time.Millisecond
+	// A walk follows a download that the queue has dropped once another one has completed, or after a delay that doubles
+	// from pinRetryInterval to maxDropWalkDelay.
+	maxDropWalkDelay = 30 * time.Second
+	// keeperLinkInterval separates the requests for links to keepers while downloads are queued.
+	keeperLinkInterval = time.Second
 )
 
 // pinWatch fetches the versions that the device holds and lacks in one followed project. It derives them from the present
@@ -41,10 +43,6 @@ type pinWatch struct {
 	// walkRequested wakes the goroutine that walks. It is separate from the one for claims, because a walk
 	// waits for room in the download queue.
 	walkRequested, claimsAdded workqueue.Signal
-	// These belong to the goroutine of followClaims. needsCheck is set by each claim.
-	sourceEpoch            uint64
-	requestTime, checkTime time.Time
-	needsCheck             bool
 
 	mutex sync.Mutex
 	// changes holds the events that are not examined yet.
@@ -55,15 +53,13 @@ type pinWatch struct {
 	needsScan bool
 	// walkCount counts the requests for a walk that no finished walk has served.
 	walkCount int
-	// pending holds requested trees that may not be complete. hasOverflowed is set if it lacks some.
-	pending       map[tree.Root]*pendingVersion
-	hasOverflowed bool
-}
-
-type pendingVersion struct {
-	completeness.Version
-	// wasUnavailable outlasts the download, which the fetcher may forget.
-	wasUnavailable atomic.Bool
+	// queued has the versions whose downloads have not ended. The queue retries them.
+	queued map[tree.Root]*completeness.Version
+	// dropTime is zero unless the queue has dropped a download since the last walk began. hasDroppedCurrent is set if
+	// one was of a listed version.
+	dropTime          time.Time
+	hasDroppedCurrent bool
+	dropWalkDelay     time.Duration
 }
 
 // SetSources supplies the components that are created after the planner.
@@ -101,7 +97,7 @@ func (f *FetchPlanner) startPinWatch(state *projectState) {
 	w := &pinWatch{
 		planner: f, fetchSources: *f.sources.Load(), project: state.id, state: state, cancel: cancel,
 		events:        f.bus.Subscribe(event.Filter{Project: state.id, Types: []event.Type{event.Applied, event.RetentionChanged}}, maxWatchedCount),
-		walkRequested: workqueue.NewSignal(), claimsAdded: workqueue.NewSignal(), pending: map[tree.Root]*pendingVersion{},
+		walkRequested: workqueue.NewSignal(), claimsAdded: workqueue.NewSignal(), queued: map[tree.Root]*completeness.Version{},
 	}
 	w.requestFullWalk()
 	state.watch.Store(w)
@@ -159,60 +155,79 @@ func (w *pinWatch) collectChangesLocked() {
 func (w *pinWatch) isAwaitingContent() bool {
 	w.mutex.Lock()
 	w.collectChangesLocked()
-	isBusy := len(w.changes) > 0 || w.walkCount > 0 || w.hasOverflowed
+	isBusy := len(w.changes) > 0 || w.walkCount > 0 || w.hasDroppedCurrent
 	w.mutex.Unlock()
 	if isBusy {
 		return true
 	}
 	for version := range w.scanIncomplete {
-		if !w.isUnavailable(version) || w.planner.hasCurrentMissingVersion(w.project, version.Root) {
+		if w.downloads.GetDownloadState(w.project, version.Root) != fetch.DownloadUnavailable || w.planner.hasCurrentMissingVersion(w.project, version.Root) {
 			return true
 		}
 	}
 	return false
 }
 
-func (w *pinWatch) isUnavailable(version *pendingVersion) bool {
-	if w.downloads.GetDownloadState(w.project, version.Root) == fetch.DownloadUnavailable {
-		version.wasUnavailable.Store(true)
-	}
-	return version.wasUnavailable.Load()
-}
-
-// scanIncomplete yields the pending versions that are still pinned and not complete, and forgets the others that it passes.
-func (w *pinWatch) scanIncomplete(yield func(*pendingVersion) bool) {
+// scanIncomplete yields the queued versions that are still held and not complete, and forgets the others that it passes.
+func (w *pinWatch) scanIncomplete(yield func(completeness.Version) bool) {
 	w.mutex.Lock()
-	versions := slices.Collect(maps.Values(w.pending))
+	versions := slices.Collect(maps.Values(w.queued))
 	w.mutex.Unlock()
 	if len(versions) == 0 {
 		return
 	}
 	c, err := w.planner.newClassifier(w.project)
 	for _, version := range versions {
-		if isComplete, _ := w.planner.tracker.IsComplete(w.project, version.Root); !isComplete && (err != nil || w.planner.isTreeFetched(c, version.Root)) {
-			if !yield(version) {
-				return
-			}
-			continue
+		isComplete, _ := w.planner.tracker.IsComplete(w.project, version.Root)
+		if isHeld := !isComplete && (err != nil || w.planner.isTreeFetched(c, version.Root)); !isHeld {
+			w.mutex.Lock()
+			w.forgetVersionLocked(version)
+			w.mutex.Unlock()
+		} else if !yield(*version) {
+			return
 		}
-		w.mutex.Lock()
-		if w.pending[version.Root] == version {
-			delete(w.pending, version.Root)
-		}
-		w.mutex.Unlock()
+	}
+}
+
+// forgetVersionLocked spares a later request for the same tree.
+func (w *pinWatch) forgetVersionLocked(version *completeness.Version) {
+	if w.queued[version.Root] == version {
+		delete(w.queued, version.Root)
 	}
 }
 
 func (w *pinWatch) fetchVersion(ctx context.Context, version completeness.Version) error {
 	w.mutex.Lock()
-	if len(w.pending) < maxWatchedCount || w.pending[version.Root] != nil {
-		w.pending[version.Root] = &pendingVersion{Version: version}
-	} else {
-		w.hasOverflowed = true
-	}
+	w.queued[version.Root] = &version
 	w.mutex.Unlock()
-	w.claimsAdded.Notify() // It starts the retries.
-	return w.downloads.FetchInBackground(ctx, w.project, version)
+	w.claimsAdded.Notify() // It starts the timer.
+	err := w.downloads.RequestKeeperLinks(w.project)
+	if err == nil {
+		err = w.downloads.SubmitDownload(ctx, fetch.Request{Project: w.project, Version: version, OnEnd: func(isComplete bool) { w.endDownload(&version, isComplete) }})
+	}
+	if err != nil {
+		w.endDownload(&version, false)
+	}
+	return err
+}
+
+func (w *pinWatch) endDownload(version *completeness.Version, isComplete bool) {
+	isDropped := false
+	if !isComplete {
+		c, err := w.planner.newClassifier(w.project)
+		isDropped = err != nil || w.planner.isTreeFetched(c, version.Root)
+	}
+	isCurrent := isDropped && w.planner.hasCurrentMissingVersion(w.project, version.Root)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.forgetVersionLocked(version)
+	switch {
+	case isDropped:
+		w.dropTime, w.hasDroppedCurrent = cmp.Or(w.dropTime, time.Now()), w.hasDroppedCurrent || isCurrent
+		w.claimsAdded.Notify()
+	case isComplete:
+		w.dropWalkDelay = 0 // A source has returned.
+	}
 }
 
 func (w *pinWatch) runWalks(ctx context.Context) {
@@ -224,7 +239,8 @@ func (w *pinWatch) runWalks(ctx context.Context) {
 		}
 		w.mutex.Lock()
 		servedCount := w.walkCount
-		needsScan, w.needsScan, w.hasOverflowed = needsScan || w.needsScan, false, false
+		needsScan = needsScan || w.needsScan || !w.dropTime.IsZero()
+		w.needsScan, w.dropTime, w.hasDroppedCurrent = false, time.Time{}, false
 		w.mutex.Unlock()
 		if err := w.walkHeldVersions(ctx, needsScan); err != nil {
 			// A project that is catching up cannot be walked yet.
@@ -239,14 +255,14 @@ func (w *pinWatch) runWalks(ctx context.Context) {
 }
 
 func (w *pinWatch) followClaims(ctx context.Context) {
-	var retry <-chan time.Time
+	var tick <-chan time.Time
 	for {
 		select {
 		case <-w.events.Ready():
 		case <-w.claimsAdded:
-		case <-retry:
-			retry = nil
-			w.retryDownloads(ctx)
+		case <-tick:
+			tick = nil
+			_ = w.downloads.RequestKeeperLinks(w.project) // It fails only once the subscription has ended.
 		case <-ctx.Done():
 			return
 		}
@@ -255,42 +271,18 @@ func (w *pinWatch) followClaims(ctx context.Context) {
 		changes := slices.Clone(w.changes)
 		w.mutex.Unlock()
 		err := w.examineChanges(ctx, changes)
-		w.needsCheck = w.needsCheck || len(changes) > 0
 		w.mutex.Lock()
 		if w.changes = slices.Delete(w.changes, 0, len(changes)); err != nil {
 			w.requestWalkLocked()
 		}
-		if retry == nil && (len(w.pending) > 0 || w.hasOverflowed) {
-			retry = time.After(pinRetryInterval)
+		hasDropped := !w.dropTime.IsZero()
+		if hasDropped && time.Since(w.dropTime) > w.dropWalkDelay && w.walkCount == 0 {
+			w.dropWalkDelay = min(max(2*w.dropWalkDelay, pinRetryInterval), maxDropWalkDelay)
+			w.requestWalkLocked()
+		}
+		if tick == nil && (len(w.queued) > 0 || hasDropped) {
+			tick = time.After(keeperLinkInterval)
 		}
 		w.mutex.Unlock()
-	}
-}
-
-// retryDownloads requests the incomplete trees again, because the fetcher forgets stalled downloads.
-func (w *pinWatch) retryDownloads(ctx context.Context) {
-	w.mutex.Lock()
-	pendingCount := time.Duration(len(w.pending))
-	w.mutex.Unlock()
-	epoch := w.downloads.GetSourceEpoch(w.project)
-	hasNewSource := epoch != w.sourceEpoch
-	isRequestDue := hasNewSource || time.Since(w.requestTime) >= pendingCount*requestDelayPerTree
-	if !isRequestDue && (!w.needsCheck || time.Since(w.checkTime) < pendingCount*checkDelayPerTree) {
-		return
-	}
-	incomplete := slices.Collect(w.scanIncomplete)
-	if w.needsCheck, w.checkTime = false, time.Now(); isRequestDue {
-		w.sourceEpoch, w.requestTime = epoch, time.Now()
-		for _, version := range incomplete {
-			if version.wasUnavailable.Store(!hasNewSource && w.isUnavailable(version)); w.downloads.FetchInBackground(ctx, w.project, version.Version) != nil {
-				return
-			}
-		}
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.hasOverflowed && w.walkCount == 0 && len(incomplete) < maxWatchedCount/2 {
-		w.needsScan = true
-		w.requestWalkLocked()
 	}
 }

@@ -27,11 +27,10 @@ const settledCacheDuration = time.Second
 // Downloads is the part of replication that transfers content.
 type Downloads interface {
 	GetDownloadState(claim.ProjectID, tree.Root) fetch.DownloadState
-	// FetchInBackground returns once the download is queued.
-	FetchInBackground(context.Context, claim.ProjectID, completeness.Version) error
+	// SubmitDownload returns once the download is queued.
+	SubmitDownload(context.Context, fetch.Request) error
+	RequestKeeperLinks(claim.ProjectID) error
 	FetchNodes(context.Context, claim.ProjectID, completeness.Version) error
-	// GetSourceEpoch changes when trees that nobody had may have become available.
-	GetSourceEpoch(claim.ProjectID) uint64
 	HasWaitingReader(claim.ProjectID, tree.Root) bool
 	// AbortDownload does nothing while a reader waits for the tree.
 	AbortDownload(claim.ProjectID, tree.Root)
@@ -152,7 +151,7 @@ func (f *FetchPlanner) ScanAwaited(project claim.ProjectID, visit func(completen
 		return f.tracker.ScanMissing(project, blob.Ref{}, visit)
 	}
 	if watch := f.getPinWatch(project); watch != nil {
-		watch.scanIncomplete(func(version *pendingVersion) bool { return visit(version.Version) })
+		watch.scanIncomplete(visit)
 	}
 	return nil
 }

@@ -49,6 +49,7 @@ type job struct {
 	// wasDropped is set if an earlier download of the tree found no holder, so that this one starts as unavailable.
 	wasDropped bool
 	onChange   func()
+	onEnd      func(isComplete bool)
 }
 
 // download is the state of one tree. It alternates between a plan, which reads the store and yields units or subtrees,
@@ -152,6 +153,9 @@ func (q *Downloader) trackJobLocked(added job) *download {
 	d.isSeek = d.isSeek || added.isSeek
 	if added.onChange != nil {
 		d.onChange = added.onChange
+	}
+	if added.onEnd != nil {
+		d.onEnd = added.onEnd
 	}
 	if d.isNodeOnly && !added.isNodeOnly {
 		d.isNodeOnly = false
@@ -388,9 +392,6 @@ func (d *download) finishLocked(err error) {
 	if err == nil && !d.isNodeOnly {
 		// A device on this LAN must get the offer before the end of the watch, or it would fetch from outside.
 		q.server.announce(d.key, offer{kind: offerComplete})
-		if d.priority != priorityEdit {
-			d.project.sourceEpoch++
-		}
 	}
 	for _, h := range slices.Clone(d.holders) {
 		h.removeLocked()
@@ -400,6 +401,9 @@ func (d *download) finishLocked(err error) {
 	}
 	if d.onChange != nil {
 		q.group.Go(d.onChange)
+	}
+	if onEnd := d.onEnd; onEnd != nil {
+		q.group.Go(func() { onEnd(err == nil) })
 	}
 	d.setChildrenLocked(nil)
 	for _, parent := range d.parents {

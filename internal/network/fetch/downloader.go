@@ -63,9 +63,6 @@ type projectState struct {
 	preferred        []*source
 	preferenceExpiry time.Time
 	isKept           bool
-	sourceEpoch      uint64
-	// removalTimes holds when devices recently stopped being sources.
-	removalTimes map[claim.DeviceID]time.Time
 	// progressTimes holds when bulk content of each author last arrived.
 	progressTimes map[claim.DeviceID]time.Time
 	// transferLinkTime is that of the last pusher.LinkTransferPeers.
@@ -96,7 +93,7 @@ func (q *Downloader) unlock() {
 func (q *Downloader) getProjectLocked(project claim.ProjectID) *projectState {
 	if q.projects[project] == nil {
 		q.projects[project] = &projectState{
-			removalTimes: map[claim.DeviceID]time.Time{}, progressTimes: map[claim.DeviceID]time.Time{}, scan: newScanState(),
+			progressTimes: map[claim.DeviceID]time.Time{}, scan: newScanState(),
 		}
 	}
 	return q.projects[project]
@@ -157,6 +154,9 @@ type Request struct {
 	// OnChange, if not nil, is called on a new goroutine when the download ends, lacks space or becomes unavailable.
 	// It replaces that of an earlier request for the tree.
 	OnChange func()
+	// OnEnd is like OnChange, but is called only when the download ends. isComplete is false if it was aborted, or was
+	// dropped from a full queue for lack of a source.
+	OnEnd func(isComplete bool)
 }
 
 // Submit adds a tree to the queue. While that is full, it waits until ctx ends.
@@ -165,7 +165,7 @@ func (q *Downloader) Submit(ctx context.Context, request Request) error {
 	if !request.IsCurrent || !isSmall(request.Version.Root.Size) {
 		submitted = q.newBackgroundJob(request.Project, request.Version)
 	}
-	submitted.likelyHolders, submitted.onChange = request.Holders, request.OnChange
+	submitted.likelyHolders, submitted.onChange, submitted.onEnd = request.Holders, request.OnChange, request.OnEnd
 	if request.Class == ClassHostCopy {
 		submitted.priority = max(submitted.priority, priorityHostCopy)
 	}

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,9 +17,6 @@ const (
 	preferredRateRatio                   = 8
 	minPreferredCount, maxPreferredCount = 3, 16
 	preferenceLife                       = 2 * time.Second
-	// minSourceAbsence is the time after which a returning source counts as new. The search for holders links to the
-	// same devices more often, and must not start itself again.
-	minSourceAbsence = 2 * time.Minute
 )
 
 // neighbor is a source in one project.
@@ -121,13 +117,9 @@ func (d *download) widenWatchesLocked() {
 func (q *Downloader) addNeighbor(project claim.ProjectID, added neighbor) {
 	q.mutex.Lock()
 	defer q.unlock()
-	state, remote := q.getProjectLocked(project), added.link.Remote()
+	state := q.getProjectLocked(project)
 	state.neighbors, state.preferenceExpiry = append(state.neighbors, added), time.Time{}
 	state.scan.sourceAdded.Notify()
-	maps.DeleteFunc(state.removalTimes, func(_ claim.DeviceID, removalTime time.Time) bool { return time.Since(removalTime) > minSourceAbsence })
-	if state.removalTimes[remote].IsZero() {
-		state.sourceEpoch++
-	}
 	for key, d := range q.downloads {
 		if key.project == project && d.isWatching && d.needsWatchLocked(added.source) {
 			d.addHolderLocked(added.source, false)
@@ -140,7 +132,7 @@ func (q *Downloader) removeNeighbor(project claim.ProjectID, removed *source) {
 	defer q.unlock()
 	state := q.getProjectLocked(project)
 	state.neighbors = slices.DeleteFunc(state.neighbors, func(other neighbor) bool { return other.source == removed })
-	state.removalTimes[removed.link.Remote()], state.preferenceExpiry = time.Now(), time.Time{}
+	state.preferenceExpiry = time.Time{}
 	for _, h := range removed.holders {
 		if h.download.key.project == project {
 			h.removeLocked()

@@ -86,14 +86,6 @@ func (q *Downloader) IsDiskFull() bool {
 	return q.diskFullCount > 0
 }
 
-// GetSourceEpoch returns a number that changes when project gets a new source, or a source delivers earlier content.
-// Only then are trees that nobody had likely to be available.
-func (q *Downloader) GetSourceEpoch(project claim.ProjectID) uint64 {
-	q.mutex.Lock()
-	defer q.unlock()
-	return q.getProjectLocked(project).sourceEpoch
-}
-
 // Transfer describes an unfinished download.
 type Transfer struct {
 	Project claim.ProjectID

@@ -46,7 +46,7 @@ func (e *Engine) SubmitDownload(ctx context.Context, request fetch.Request) erro
 
 // FetchInBackground is SubmitDownload for a pin or a folder, with links to the project's keepers.
 func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
-	if err := e.requestKeeperLinks(id); err != nil {
+	if err := e.RequestKeeperLinks(id); err != nil {
 		return err
 	}
 	return e.SubmitDownload(ctx, fetch.Request{Project: id, Version: version})
@@ -56,9 +56,6 @@ func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, vers
 func (e *Engine) GetProgress(id claim.ProjectID, root tree.Root) (progress fetch.Progress, isUnfinished bool) {
 	return e.fetcher.GetProgress(id, root)
 }
-
-// GetSourceEpoch is fetch.Fetcher.GetSourceEpoch.
-func (e *Engine) GetSourceEpoch(id claim.ProjectID) uint64 { return e.fetcher.GetSourceEpoch(id) }
 
 // RetryAfterFreeing is fetch.Fetcher.RetryAfterFreeing.
 func (e *Engine) RetryAfterFreeing() { e.fetcher.RetryAfterFreeing() }

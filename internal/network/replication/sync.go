@@ -78,7 +78,7 @@ func (c *channel) findExchangeUntil(startTime time.Time) *exchange {
 // FetchTree downloads a tree or subtree of a project ahead of background transfers and returns once
 // it is complete. If ctx ends first, the download continues.
 func (e *Engine) FetchTree(ctx context.Context, id claim.ProjectID, root tree.Root) error {
-	if err := e.requestKeeperLinks(id); err != nil {
+	if err := e.RequestKeeperLinks(id); err != nil {
 		return err
 	}
 	e.locateUnkeptTree(id, root)
@@ -87,7 +87,7 @@ func (e *Engine) FetchTree(ctx context.Context, id claim.ProjectID, root tree.Ro
 
 // FetchRange is FetchTree for a byte range. It fails if the transfer makes no progress.
 func (e *Engine) FetchRange(ctx context.Context, request fetch.RangeRequest) error {
-	if err := e.requestKeeperLinks(request.Project); err != nil {
+	if err := e.RequestKeeperLinks(request.Project); err != nil {
 		return err
 	}
 	e.locateUnkeptTree(request.Project, request.Root)
@@ -97,7 +97,8 @@ func (e *Engine) FetchRange(ctx context.Context, request fetch.RangeRequest) err
 // OfferTree tells the neighbors that wait for a tree that it was stored here without a new claim.
 func (e *Engine) OfferTree(id claim.ProjectID, root tree.Root) { e.fetcher.OfferTree(id, root) }
 
-func (e *Engine) requestKeeperLinks(id claim.ProjectID) error {
+// RequestKeeperLinks makes a follower link to keepers for the next minutes.
+func (e *Engine) RequestKeeperLinks(id claim.ProjectID) error {
 	subscribed, err := e.getProject(id)
 	if err != nil {
 		return err
