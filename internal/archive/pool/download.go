@@ -50,6 +50,9 @@ func (p *planner) trackDownload(next *candidate, announcedState placement.State)
 	if t.reservedBytes += next.version.Root.Size - next.sharedBytes; next.version.Root.Size > smallTreeSize {
 		t.largeCount++
 	}
+	if announcedState == placement.None {
+		t.unannouncedBytes += next.version.Root.Size
+	}
 	return t.downloads[next.key]
 }
 
@@ -73,6 +76,8 @@ func (p *planner) endDownload(d *download, state placement.State) {
 	p.setState(d.key, root.Size, d.announcedState, state)
 	if d.announcedState == placement.Reserved {
 		t.announcedCount--
+	} else {
+		t.unannouncedBytes -= root.Size
 	}
 	switch {
 	case state == placement.Held && (d.announcedState == placement.None || d.endsRoutinely):

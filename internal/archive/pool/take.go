@@ -25,6 +25,8 @@ const (
 	maxStartCount = maxDownloadCount / 2
 	// maxRoutineEditSize bounds a further version of a file that is fetched like a small tree. It is the limit of a pushed edit.
 	maxRoutineEditSize = 3 << 20
+	// The downloads without a reservation, which other hosts repeat if the takers change, have at most 1/unannouncedDivisor of the capacity.
+	unannouncedDivisor = 1024
 	// maxRequestCount bounds how often a download is requested that ends without its tree, as that of a malformed one does.
 	maxRequestCount = 3
 	// relinkInterval renews the links to the holders, whose leases would end while a download waits for its turn.
@@ -98,6 +100,8 @@ type takingState struct {
 	downloads                  map[treeKey]*download
 	reservedBytes              int64
 	largeCount, announcedCount int
+	// unannouncedBytes is the size of the downloads without a reservation.
+	unannouncedBytes int64
 	// heldCount is the number of downloads with isHeld.
 	heldCount int
 	sources   map[treeKey]foundSource
@@ -280,9 +284,13 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			unsourced = append(unsourced, next)
 			continue
 		}
-		if delete(t.queue, next.key); isRoutine {
+		delete(t.queue, next.key)
+		switch {
+		case isRoutine && t.unannouncedBytes+item.Size <= p.hosting.CapacityBytes/unannouncedDivisor:
 			p.trackDownload(next, placement.None).keepers = keepers[project]
-		} else {
+		case isRoutine:
+			p.reserveTree(next, item.own).keepers = keepers[project]
+		default:
 			// The reservation counts as the copy. Only a repair, a release or scarce room waits for its end.
 			p.reserveTree(next, item.own).endsRoutinely = item.SourceCount == 0 && maxRank == math.MaxInt
 		}

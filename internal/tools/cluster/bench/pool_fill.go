@@ -37,11 +37,14 @@ func measurePoolFill(ctx context.Context, t *Trial) error {
 		return err
 	}
 	t.RecordValue(Metric{"T26", "Moved when a host joins and another is away for 15 s", "B", "0", ""}, float64(movedBytes))
-	placedBytes, err := m.fillPool(ctx, capacityBytes/poolCopyCount)
+	placedBytes, err := m.fillPool(ctx, t, capacityBytes/poolCopyCount)
 	if err != nil {
 		return err
 	}
 	t.RecordValue(Metric{"T24", "Fill with three copies of every file on different members", "%", "98%", ""}, 100*poolCopyCount*float64(placedBytes)/float64(capacityBytes))
+	if err := m.recordPlacement(ctx, t, len(m.files)); err != nil {
+		return err
+	}
 	status, err := m.writer.Client().GetPoolStatus(ctx)
 	for _, host := range status.Hosts {
 		if host.UsedBytes > host.CapacityBytes {
@@ -66,7 +69,7 @@ func (m *poolMesh) measureMovement(ctx context.Context, join func() error) (int6
 }
 
 // fillPool saves files until some lack a copy, and returns the size of the project before that. At most maxBytes can fit.
-func (m *poolMesh) fillPool(ctx context.Context, maxBytes int64) (placedBytes int64, err error) {
+func (m *poolMesh) fillPool(ctx context.Context, t *Trial, maxBytes int64) (placedBytes int64, err error) {
 	for {
 		placedBytes = m.byteCount
 		if err := m.putFiles(ctx, max(maxBytes/fillStepCount, (maxBytes-placedBytes)/4), fillMedianSize); err != nil {
@@ -75,6 +78,7 @@ func (m *poolMesh) fillPool(ctx context.Context, maxBytes int64) (placedBytes in
 		stepCtx, cancel := context.WithTimeout(ctx, fillStepTimeout)
 		err := m.waitUntilHealthy(stepCtx, m.writer, time.Second/2)
 		if cancel(); err != nil {
+			t.options.Cluster.Logger.Info("the pool is full", "reason", err)
 			return placedBytes, ctx.Err()
 		}
 	}
