@@ -44,6 +44,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&households.SlowDownloadMbit, "slow-download", 0, "households: download rate of the slowest links in `MBIT_S` (default 20)")
 	flags.Float64Var(&households.DocumentRate, "document-rate", 0, "households: documents of 1 to 3 MB a second, each of which a follower reads")
 	flags.Float64Var(&households.AuthorScale, "author-scale", 0, "households: `FACTOR` of the number of footage authors (default 1)")
+	flags.BoolVar(&households.HasPrivateProjects, "private", false, "households: make a third of the projects private to their crews")
 	flags.BoolVar(&households.OmitsFootage, "no-footage", false, "households: save no clips")
 	flags.BoolVar(&households.OmitsChurn, "no-churn", false, "households: keep all peers running")
 	flags.BoolVar(&households.OmitsHosts, "no-hosts", false, "households: make no peer a host of the pool")

@@ -37,6 +37,9 @@ type request struct {
 }
 
 func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, data []byte) ([]byte, error) {
+	if isProbe := len(data) == 0; isProbe {
+		return nil, nil
+	}
 	var decoded request
 	err := json.Unmarshal(data, &decoded)
 	if err != nil || len(decoded.Permanodes) == 0 || max(len(decoded.Permanodes), len(decoded.Queried)) > maxRequestRefCount {

@@ -55,13 +55,19 @@ func (s *Service) isReachable(ctx context.Context, device claim.DeviceID) bool {
 	if device == s.options.Self {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	defer cancelDial()
+	if _, err := s.options.Transport.Connect(dialContext, device); err != nil {
+		return false
+	}
+	// A link can be open although its path has failed. These probes run in parallel, and the reservations do not.
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := s.options.Transport.Connect(ctx, device)
+	_, err := s.options.Transport.Call(ctx, device, serviceName, nil)
 	return err == nil
 }
 
-// takeReachable returns the next device that has a link.
+// takeReachable returns the next device that answers.
 func (l *candidateList) takeReachable() (_ claim.DeviceID, isFound bool) {
 	for ; !l.isExhausted(); l.failureCount++ {
 		l.startDials(2*arbiterCount + 4*l.failureCount)

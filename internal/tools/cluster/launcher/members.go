@@ -10,12 +10,15 @@ import (
 
 // CreateMemberInvite returns an invite of the first peer that admits the first device of a new member.
 func (c *Cluster) CreateMemberInvite(ctx context.Context, member int) (string, error) {
-	invite, err := c.Peers()[0].Client().CreateInvite(ctx, apitype.InviteRequest{Member: fmt.Sprint("member-", member)})
+	invite, err := c.Peers()[0].Client().CreateInvite(ctx, apitype.InviteRequest{Member: FormatMemberName(member)})
 	if err != nil {
 		return "", fmt.Errorf("create the invite of member %d: %w", member, err)
 	}
 	return invite.Invite, nil
 }
+
+// FormatMemberName returns the name of a member other than the founder's.
+func FormatMemberName(member int) string { return fmt.Sprint("member-", member) }
 
 // addMember admits the first of specs as a new member, and that peer admits the others.
 func (c *Cluster) addMember(ctx context.Context, specs []PeerSpec) error {

@@ -26,6 +26,11 @@ func (r *runner) runSetup(ctx context.Context, faults *schedule.FaultState) (err
 	if err := r.updateCatalog(ctx, r.createProjects); err != nil {
 		return err
 	}
+	if len(r.schedule.PrivateProjects) > 0 {
+		if err := r.updateCatalog(ctx, r.restrictProjects); err != nil {
+			return err
+		}
+	}
 	r.logger.Info("subscribing")
 	if err := r.updateCatalog(ctx, r.subscribePeer); err != nil {
 		return err

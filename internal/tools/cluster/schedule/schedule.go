@@ -25,6 +25,8 @@ type Header struct {
 	// Households, if not empty, puts each peer on a LAN with a limited link.
 	Households []Household `json:"households,omitempty"`
 	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
+	// PrivateProjects are accessible only to the households of their subscribers, and the first.
+	PrivateProjects []string `json:"private_projects,omitempty"`
 	// Features are exercised beside the steps, by random actions that derive from FeatureSeed.
 	Features    []Feature `json:"features,omitempty"`
 	FeatureSeed uint64    `json:"feature_seed,omitempty"`

@@ -37,6 +37,9 @@ type HouseholdOptions struct {
 	// AuthorScale multiplies the number of footage authors. 0 is 1.
 	AuthorScale float64
 
+	// HasPrivateProjects makes every third project private.
+	HasPrivateProjects bool
+
 	OmitsFootage, OmitsChurn, OmitsHosts bool
 }
 
@@ -107,6 +110,9 @@ func buildHouseholds(base *builder) {
 	for stream, addPart := range []func(){b.addHouseholds, b.addCrews, b.addFootage, b.addLaptopChurn, b.addEdits, b.addDocuments} {
 		b.random = rand.New(rand.NewPCG(b.options.Seed, uint64(stream)))
 		addPart()
+	}
+	for index := 1; b.HasPrivateProjects && index < len(b.Projects); index += 3 {
+		b.PrivateProjects = append(b.PrivateProjects, b.Projects[index])
 	}
 }
 
