@@ -117,7 +117,8 @@ func listDeviceIDs(devices []catalog.Device) []claim.DeviceID {
 
 // describeAccessProblem says why a subscribed project cannot sync for lack of access. It returns "" if it can.
 func (s *Server) describeAccessProblem(project catalog.Project) string {
-	const advice = `"pmesh copies" lists the files that no other device has: copy them elsewhere, then run "pmesh project drop --yes"`
+	const advice = `"pmesh copies PROJECT --minimum 2" lists the files that no other device confirms: ` +
+		`copy them elsewhere, then run "pmesh project drop PROJECT --yes"`
 	switch {
 	case project.ID == s.peer.Catalog().ProjectID():
 		return ""

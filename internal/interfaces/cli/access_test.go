@@ -177,6 +177,8 @@ func TestUnsentWorkOfADemotedWriterStaysOnItsDevice(t *testing.T) {
 
 	mia.waitForOutput("this device has unsent changes", "status")
 	mia.requireOutput("unsent", "cat", "film/unsent")
+	_, unconfirmed, _ := mia.runCommand("copies", "film", "--minimum", "2")
+	testutil.RequireEqual(t, true, strings.Contains(unconfirmed, "film/unsent") && !strings.Contains(unconfirmed, "film/sent"))
 	admin.requireFailure(3, "does not exist", "cat", "film/unsent")
 	admin.requireOutput("sent", "cat", "film/sent")
 	admin.requireSuccess("project", "grant", "film", "mia")
