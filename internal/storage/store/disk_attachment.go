@@ -19,6 +19,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/timedfs"
 )
@@ -26,7 +27,10 @@ import (
 // attachTimeoutDivisor shortens the timeout for the first calls, which a start waits for.
 const attachTimeoutDivisor = 3
 
-var errDiskAbsent = errors.New("it is not mounted, or its directory is gone")
+var (
+	errDiskAbsent  = errors.New("it is not mounted, or its directory is gone")
+	errForeignDisk = errors.New("it belongs to another device, as after `pmesh device renew`; if that is out of use, `pmesh disk add` takes the disk over")
+)
 
 func (s *Store) getDiskTimeout() time.Duration {
 	return cmp.Or(s.disks.options.DiskTimeout, driveOutageTimeout)
@@ -109,8 +113,12 @@ func (s *Store) openDisk(added *addedDisk, mountPath string) (opened *packDisk, 
 	timeout := s.getDiskTimeout() / attachTimeoutDivisor
 	timer := time.AfterFunc(timeout, func() { timed.Fail(fmt.Errorf("it has not responded for %s", timeout)) })
 	medium, err := inspectDisk(directory)
+	// Another device must not even hold the lock briefly, and the owner can change until it is taken.
+	if err == nil {
+		err = s.checkOwner(directory, added.id)
+	}
 	if err == nil && !s.IsReadOnly() {
-		err = lockMarker(directory, timed)
+		err = cmp.Or(lockMarker(directory, timed), s.checkOwner(directory, added.id))
 	}
 	if timer.Stop(); err == nil {
 		packs, err = directory.listPacks()
@@ -169,12 +177,15 @@ func callOnDisk[Result any](fileSystem vfs.FS, operation func() (Result, error))
 
 // openDisks reads the list of disks, and returns the packs of those that it finds.
 func (s *Store) openDisks() (map[*addedDisk][]packName, error) {
-	entries, err := readDiskList(s.directory)
+	entries, isIntact, err := s.readDiskList()
 	added := make([]*addedDisk, len(entries))
 	for index, entry := range entries {
 		added[index] = s.newAddedDisk(entry)
 	}
 	s.disks.added.Store(&added)
+	if !isIntact && err == nil && !s.IsReadOnly() {
+		_ = s.saveDiskListLocked(diskEntry{}) // The next start tries again.
+	}
 	listings := make([][]packName, len(added))
 	var searches sync.WaitGroup
 	for index, entry := range added {
@@ -274,6 +285,9 @@ func (s *Store) attachDisk(added *addedDisk) error {
 		return previous.timed.Cause()
 	}
 	found, packs, err := s.findDisk(added)
+	if errors.Is(err, errForeignDisk) && !errors.Is(previous.timed.Cause(), errForeignDisk) {
+		added.current.Store(s.newOfflineDisk(added, err))
+	}
 	if err != nil {
 		return err
 	}
@@ -281,7 +295,7 @@ func (s *Store) attachDisk(added *addedDisk) error {
 	if err != nil || !isCovered {
 		found.timed.Fail(cmp.Or(err, errors.New("its packs are being indexed")))
 		if err == nil {
-			s.waitForRelease(found)
+			s.waitForRelease(found.timed)
 			err = s.reopenForPacks(added, packs)
 		}
 		return err
@@ -296,10 +310,10 @@ func (s *Store) attachDisk(added *addedDisk) error {
 	return nil
 }
 
-func (s *Store) waitForRelease(closed *packDisk) {
-	if closed.timed.GetStallTime() < s.getDiskTimeout() {
+func (s *Store) waitForRelease(closed *timedfs.FS) {
+	if closed.GetStallTime() < s.getDiskTimeout() {
 		select {
-		case <-closed.timed.Released():
+		case <-closed.Released():
 		case <-time.After(s.getDiskTimeout() / attachTimeoutDivisor):
 		}
 	}
@@ -339,14 +353,38 @@ func (s *Store) reopenForPacks(added *addedDisk, packs []packName) (err error) {
 	return err
 }
 
-// hasMarker reports whether the directory of a disk belongs to this store.
-func (s *Store) hasMarker(directory *packDirectory, id diskID) bool {
+// readOwner returns the owner in the marker of a disk, unless that is unreadable or damaged.
+func readOwner(directory *packDirectory, id diskID) (owner []byte, isKnown bool) {
 	data, err := directory.readFile(markerFileName)
 	if err == nil {
 		data, err = decodeEnvelope(markerMagic, data)
 	}
-	expected, _ := decodeEnvelope(markerMagic, encodeMarker(s.disks.options.Owner, id))
-	return err == nil && bytes.Equal(expected, data)
+	owner, hasID := bytes.CutPrefix(data, binary.BigEndian.AppendUint64(nil, uint64(id)))
+	return owner, hasID && err == nil
+}
+
+// checkOwner accepts a damaged marker, which must not cost the disk.
+func (s *Store) checkOwner(directory *packDirectory, id diskID) error {
+	if owner, isKnown := readOwner(directory, id); isKnown && !bytes.Equal(owner, s.disks.options.Owner) {
+		return errForeignDisk
+	}
+	return nil
+}
+
+// takeOverDisk makes this store the owner of a listed disk at mountPath, unless its present owner is using it.
+func (s *Store) takeOverDisk(added *addedDisk, mountPath string) error {
+	added.attachMutex.Lock()
+	defer added.attachMutex.Unlock()
+	directory, timed := s.newTimedDirectory(added.id, mountPath)
+	defer s.waitForRelease(timed)
+	defer timed.Fail(ErrClosed)
+	if s.checkOwner(directory, added.id) == nil {
+		return nil
+	}
+	if err := lockMarker(directory, timed); err != nil {
+		return errcode.Conflict.Errorf("cannot take disk %s over: %w", mountPath, err)
+	}
+	return replaceFile(timed, directory.joinPath(markerFileName), encodeMarker(s.disks.options.Owner, added.id))
 }
 
 // closeDisks ends the use of the added disks, so that they can be unmounted.
@@ -354,6 +392,6 @@ func (s *Store) closeDisks() {
 	for _, online := range s.disks.listAdded() {
 		closed := online.current.Load()
 		closed.timed.Fail(ErrClosed)
-		s.waitForRelease(closed)
+		s.waitForRelease(closed.timed)
 	}
 }

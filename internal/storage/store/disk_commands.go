@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func (s *Store) beginDiskCommand() (end func(), err error) {
 }
 
 // AddDisk makes bulk packs go to a new directory below the absolute path. If path already has a directory of this store,
-// it uses that: a listed disk gets the new path and stops being removed, and any other is indexed, for which the store reopens.
+// it uses that: a listed disk gets the new path and this owner, and stops being removed, and any other is indexed, for which the store reopens.
 func (s *Store) AddDisk(path string) (DiskStatus, error) {
 	end, err := s.beginDiskCommand()
 	if err != nil {
@@ -145,7 +146,10 @@ func (s *Store) findOwnDirectory(timed *timedfs.FS, path string) (found diskID, 
 		if isValid && slices.ContainsFunc(s.disks.listAdded(), func(added *addedDisk) bool { return added.id == id }) {
 			return id, nil
 		}
-		if isValid && s.hasMarker(&packDirectory{fs: timed, path: timed.PathJoin(path, name)}, id) {
+		if !isValid {
+			continue
+		}
+		if owner, isKnown := readOwner(&packDirectory{fs: timed, path: timed.PathJoin(path, name)}, id); isKnown && bytes.Equal(owner, s.disks.options.Owner) {
 			found = id
 		}
 	}
@@ -188,6 +192,8 @@ func (s *Store) createDiskDirectory(timed *timedfs.FS, path string) (diskID, err
 func (s *Store) relistDisk(added *addedDisk, path string) (DiskStatus, error) {
 	if current := added.current.Load(); !current.isOffline() {
 		path = current.mountPath
+	} else if err := s.takeOverDisk(added, path); err != nil {
+		return DiskStatus{}, err
 	}
 	if err := s.updateDiskEntry(added, path, false); err != nil {
 		return DiskStatus{}, err
@@ -204,7 +210,7 @@ func (s *Store) listNewDisk(added *addedDisk) (DiskStatus, error) {
 	}
 	if len(packs) > 0 {
 		found.timed.Fail(errors.New("its packs are being indexed"))
-		s.waitForRelease(found)
+		s.waitForRelease(found.timed)
 	}
 	added.current.Store(found)
 	s.disks.mutex.Lock()

@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	diskListMagic = "PMESHDL"
-	// The list is saved twice, because nothing else says where the disks are.
-	diskListFileName, diskListCopyName = "disks", "disks.copy"
-	maxDiskPathSize                    = 4096
+	diskListMagic    = "PMESHDL"
+	diskListFileName = "disk-list"
+	maxDiskPathSize  = 4096
 
 	markerMagic         = "PMESHDK"
 	markerFileName      = "marker"
@@ -48,20 +47,31 @@ type diskEntry struct {
 
 func (d *addedDisk) getEntry() diskEntry { return diskEntry{d.id, *d.path.Load(), d.isRemoving.Load()} }
 
-func readDiskList(directory *packDirectory) (entries []diskEntry, err error) {
-	if entries, err = readDiskListFile(directory, diskListFileName); err == nil {
-		return entries, nil
-	}
-	entries, copyErr := readDiskListFile(directory, diskListCopyName)
-	if copyErr == nil || (errors.Is(err, fs.ErrNotExist) && errors.Is(copyErr, fs.ErrNotExist)) {
-		return entries, nil
-	}
-	const advice = "delete both files, and run `pmesh disk add` for each disk again"
-	return nil, fmt.Errorf("read %s and its copy: %w; %s", directory.joinPath(diskListFileName), errors.Join(err, copyErr), advice)
+// listDiskListDirectories returns the places of the list, by precedence. Nothing else says where the disks are, and they
+// outlast the loss of store/.
+func (s *Store) listDiskListDirectories() [2]*packDirectory {
+	return [2]*packDirectory{{fs: s.directory.fs, path: s.disks.options.Directory}, s.directory}
 }
 
-func readDiskListFile(directory *packDirectory, fileName string) ([]diskEntry, error) {
-	data, err := directory.readFile(fileName)
+// readDiskList reports isIntact false if one of the two files needs to be written again.
+func (s *Store) readDiskList() (entries []diskEntry, isIntact bool, err error) {
+	directories := s.listDiskListDirectories()
+	entries, err = readDiskListFile(directories[0])
+	copied, copyErr := readDiskListFile(directories[1])
+	switch {
+	case err == nil:
+		return entries, copyErr == nil && slices.Equal(entries, copied), nil
+	case copyErr == nil:
+		return copied, false, nil
+	case errors.Is(err, fs.ErrNotExist) && errors.Is(copyErr, fs.ErrNotExist):
+		return nil, true, nil
+	}
+	const advice = "delete both files, and run `pmesh disk add` for each disk again"
+	return nil, false, fmt.Errorf("read %s and its copy in store/: %w; %s", directories[0].joinPath(diskListFileName), errors.Join(err, copyErr), advice)
+}
+
+func readDiskListFile(directory *packDirectory) ([]diskEntry, error) {
+	data, err := directory.readFile(diskListFileName)
 	if err == nil {
 		data, err = decodeEnvelope(diskListMagic, data)
 	}
@@ -96,9 +106,10 @@ func (s *Store) saveDiskListLocked(changed diskEntry) error {
 		}
 	}
 	// The last write decides, so a failure leaves the list as it was.
-	for _, fileName := range []string{diskListCopyName, diskListFileName} {
+	directories := s.listDiskListDirectories()
+	for _, directory := range slices.Backward(directories[:]) {
 		save := func() error {
-			return replaceFile(s.directory.fs, s.directory.joinPath(fileName), encodeEnvelope(diskListMagic, body))
+			return replaceFile(directory.fs, directory.joinPath(diskListFileName), encodeEnvelope(diskListMagic, body))
 		}
 		if err := s.space.ballast.retryAfterRelease(save); err != nil {
 			return classifyError(err)

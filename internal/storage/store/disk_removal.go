@@ -124,7 +124,7 @@ func (s *Store) unlistEmptyDisk(source *packDisk) error {
 		_ = source.timed.RemoveAll(source.directory.path)
 	}
 	source.timed.Fail(errDiskRemoved)
-	s.waitForRelease(source)
+	s.waitForRelease(source.timed)
 	s.forgetDisk(source.added)
 	s.logger.Info("removed a disk", "path", source.mountPath)
 	return nil
@@ -184,7 +184,7 @@ func (s *Store) giveUpDisk(added *addedDisk) error {
 		s.closeHandles(row.name)
 		s.disks.assignPack(row.name, nil)
 	}
-	s.waitForRelease(current)
+	s.waitForRelease(current.timed)
 	s.forgetDisk(added)
 	s.notifyRestoreHandler()
 	s.logger.Warn("gave up a disk", "path", *added.path.Load(), "pack_count", len(rows))

@@ -423,11 +423,31 @@ func TestDiskOfAnotherStoreIsNotAdopted(t *testing.T) {
 	testutil.RequireErrorIs(t, errcode.NotFound, err)
 }
 
-func TestListOfDisksSurvivesDamageToOneFile(t *testing.T) {
+func TestListOfDisksSurvivesDamageAndTheLossOfTheStore(t *testing.T) {
 	d := openWithDisks(t, 2)
-	testutil.RequireNoError(t, d.fs.FlipBit("peer/store/"+diskListFileName, 10))
+	testutil.RequireNoError(t, d.fs.FlipBit("peer/"+diskListFileName, 10))
 	d.restart()
 	d.requireAllBut("")
+	testutil.RequireNoError(t, errors.Join(d.Close(), d.fs.RemoveAll("peer/store"), d.fs.RemoveAll(testIndexPath)))
+	d.restart()
+	d.requireAllBut("")
+	requireEqual(t, "a loss of claims is reported", true, d.claimLossCount.Load() > 0)
+}
+
+func TestDiskServesOnlyItsOwnerUntilItIsTakenOver(t *testing.T) {
+	d := openWithDisks(t, 1)
+	path, originalOwner := d.paths[0], d.options.Owner
+	d.options.Owner = []byte("renewed")
+	d.restart()
+	testutil.RequireErrorIs(t, errForeignDisk, d.ListDisks()[0].Problem)
+	d.requireAllBut(path)
+	_, err := d.AddDisk(path)
+	testutil.RequireNoError(t, err)
+	d.waitForOffline()
+	d.requireAllBut("")
+	d.options.Owner = originalOwner
+	d.restart()
+	testutil.RequireErrorIs(t, errForeignDisk, d.ListDisks()[0].Problem)
 }
 
 func TestRemovalMovesPacksWhileWritesContinue(t *testing.T) {
