@@ -68,6 +68,10 @@ func foldName(name string) string { return strings.ToLower(norm.NFC.String(name)
 func (p Patterns) MatchName(name string) bool {
 	name = foldName(name)
 	isMatch := func(pattern string) bool {
+		// Most patterns end with a literal. path.Match would try the rest at each position of name.
+		if literal := pattern[strings.LastIndexAny(pattern, `*?]\`)+1:]; !strings.HasSuffix(name, literal) {
+			return false
+		}
 		isMatch, _ := path.Match(pattern, name) // parseAttribute has checked the syntax.
 		return isMatch
 	}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -172,6 +173,9 @@ func (b *blobStore) newBodyBuilder(project claim.ProjectID, message []byte, maxS
 func (b *bodyBuilder) appendBlobs(refs []blob.Ref) {
 	for count := len(refs); len(refs) > 0 && b.remainingSize > 0; refs = refs[count:] {
 		count = b.store.ReadRun(refs[:min(2*count, len(refs))], func(payload compression.Payload) {
+			if blobHeaderSize+len(payload.Data) > cap(b.message)-len(b.message) { // Growing by append would copy it many times.
+				b.message = slices.Grow(b.message, max(0, min(b.remainingSize, 2*len(refs)*len(payload.Data)))+len(refs)*blobHeaderSize)
+			}
 			if b.remainingSize -= payload.PlainSize(); b.remainingSize >= 0 {
 				b.message = append(appendBlobHeader(b.message, payload), payload.Data...)
 			}
