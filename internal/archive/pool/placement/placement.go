@@ -71,6 +71,8 @@ type Tree struct {
 	Permanode uint64
 	Size      int64
 	Holdings  []Holding
+	// HasLostCopy is set if Holdings omits a copy of a former or wiped host.
+	HasLostCopy bool
 	// ListRelatedHosts returns the holders of the permanode's other trees. It may be nil, and is called only if needed.
 	ListRelatedHosts func() []HostKey
 }
@@ -239,13 +241,18 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 	// If twice the number of copies have declined, the cause is not with them, and further hosts would only decline too.
 	passesOver := a.DeclinedCount < 2*v.CopyCount
 	isShort := a.CountCopies() < v.CopyCount
+	measureDistance := computeDistance
+	if v.isRepair(t) {
+		measureDistance = computeBaseDistance // The few open hosts would limit its speed.
+	}
 	var candidates []candidate
 	for _, role := range v.Roles {
 		if role.RoomBytes < t.Size || !role.isWilling() || (!isShort && slices.Contains(a.members, role.Member)) {
 			continue
 		}
 		if state := t.GetState(role.Key); state == Declined || state == None {
-			candidates = append(candidates, candidate{role.Host, role.computeTier(t.Size >= minFootageSize && a.SourceCount == 0, state == Declined && passesOver), computeDistance(t.Permanode, role.Host)})
+			tier := role.computeTier(t.Size >= minFootageSize && a.SourceCount == 0, state == Declined && passesOver)
+			candidates = append(candidates, candidate{role.Host, tier, measureDistance(t.Permanode, role.Host)})
 		}
 	}
 	if len(candidates) > 1 && t.ListRelatedHosts != nil {
@@ -265,6 +272,14 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 		a.addHost(candidates[best].Host)
 		candidates = slices.Delete(candidates, best, best+1)
 	}
+}
+
+// isRepair reports whether a copy of a tree has stopped counting.
+func (v *View) isRepair(t Tree) bool {
+	return t.HasLostCopy || slices.ContainsFunc(t.Holdings, func(holding Holding) bool {
+		role, isHost := v.FindRole(holding.Host)
+		return holding.State.HasBytes() && (!isHost || !role.IsStaying())
+	})
 }
 
 // computeTier lets a nearly full host count as a slow one, so that its room lasts for repairs and edits. A host whose link

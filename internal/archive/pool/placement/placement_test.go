@@ -152,3 +152,23 @@ func TestReservationOfAFurtherMemberIsNotRedundant(t *testing.T) {
 	roles[3].Member = "b"
 	testutil.RequireEqual(t, true, NewView(3, roles).IsReservationRedundant(tree, 3))
 }
+
+func TestNewTreesPreferOpenHostsButRepairsDoNot(t *testing.T) {
+	view := newTestView(1, "abcdefgh", 100)
+	for index, role := range view.Roles {
+		if role.CapacityBytes = 1000; index == 0 {
+			role.RoomBytes = 1000
+		}
+	}
+	countOpenTakers := func(hasLostCopy bool) (count int) {
+		for permanode := range uint64(1000) {
+			if view.Assess(Tree{Permanode: permanode, Size: 1, HasLostCopy: hasLostCopy}).Takers[0] == 0 {
+				count++
+			}
+		}
+		return count
+	}
+	if newCount, repairCount := countOpenTakers(false), countOpenTakers(true); newCount < 650 || repairCount > 160 {
+		t.Errorf("expected the open host to take 16/23 of 1000 new trees and 1/8 of the repairs, actual %d and %d", newCount, repairCount)
+	}
+}
