@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -46,6 +47,9 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 		defer s.verifications.Release(1)
 	}
 	response, err := s.answerQuery(ctx, decoded)
+	if err == nil && s.options.Catalog.GetRole(remote, decoded.project) == catalog.RoleNone {
+		err = s.markErased(decoded, response.statuses)
+	}
 	// A drop that has finished during the query has no intent any more, and is removing the claims.
 	if !s.isSubscribed(decoded.project) {
 		return nil, errcode.NotSubscribed
@@ -61,6 +65,22 @@ func (s *Service) checkAccess(ctx context.Context, remote claim.DeviceID, q quer
 		return nil
 	}
 	return err
+}
+
+// markErased sets statuses, which are those of the versions of q, to StatusErased where that applies.
+func (s *Service) markErased(q query, statuses []Status) error {
+	for index, item := range q.versions {
+		version := completeness.Version{Root: item.Root, Permanode: item.Permanode, Claim: item.Claim}
+		isErased, err := s.options.Holdings.IsErased(q.project, version, false)
+		isErasedMove, moveErr := s.options.Holdings.IsErased(q.project, version, true)
+		if err := errors.Join(err, moveErr); err != nil {
+			return err
+		}
+		if (isErased || isErasedMove) && !statuses[index].isCopy() {
+			statuses[index] = StatusErased
+		}
+	}
+	return nil
 }
 
 // answerQuery reads the incarnation first, so a verification is never attributed to a later one.

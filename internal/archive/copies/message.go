@@ -113,7 +113,9 @@ const (
 	StatusPooled
 	// StatusReleasing is a copy that a host must release. It neither counts nor confirms.
 	StatusReleasing
-	maxStatus = StatusReleasing
+	// StatusErased means that a purge has erased the version. Only a device whose access has ended is told that, because it gets no purge list.
+	StatusErased
+	maxStatus = StatusErased
 )
 
 func (s Status) isCopy() bool { return s.canConfirm() || s == StatusPinned }
@@ -136,6 +138,7 @@ func (s Status) describeShortfall() shortfall {
 		StatusNotHeld:   {apitype.CauseNotHeld, "does not hold a copy"},
 		StatusDiskFull:  {apitype.CauseDiskFull, "has no complete copy, and no space for it"},
 		StatusReleasing: {apitype.CauseEvicted, "is handing its copy to other hosts"},
+		StatusErased:    {apitype.CauseNotHeld, "has deleted it for a purge"},
 	}[s]
 }
 

@@ -73,7 +73,7 @@ type ReleaseRule struct {
 // reason describes the failures.
 func (s *Service) ConfirmRelease(ctx context.Context, project claim.ProjectID, versions []Version, rule ReleaseRule) (isRefused map[tree.Root]bool, reason string, err error) {
 	c := s.NewConfirmer(project)
-	isRefused = map[tree.Root]bool{}
+	c.replicaQuery.acceptsErased, isRefused = true, map[tree.Root]bool{}
 	for _, kind := range []queryKind{queryStored, queryVerified} {
 		for page := range slices.Chunk(versions, MaxQueryVersions) {
 			page = slices.DeleteFunc(slices.Clone(page), func(item Version) bool { return isRefused[item.Root] })

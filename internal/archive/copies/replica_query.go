@@ -71,6 +71,8 @@ type replicaQuery struct {
 	recordCopy func(device *holder, index int)
 	// recordReleasing, if not nil, gets the index of the version of each StatusReleasing.
 	recordReleasing func(index int)
+	// acceptsErased lets StatusErased confirm.
+	acceptsErased bool
 	// acceptCopy, if not nil, decides whether a confirmation counts.
 	acceptCopy func(device *holder, index int, status Status) bool
 }
@@ -184,6 +186,9 @@ func (v *replicaQuery) recordStatuses(device *holder, q query, response answer, 
 		if status == StatusReleasing && v.recordReleasing != nil {
 			device.isReleasing = true
 			v.recordReleasing(getIndex(position))
+		}
+		if status == StatusErased && v.acceptsErased {
+			status = StatusRequired
 		}
 		v.hasSeen[status] = true
 		switch sharer := counted.findSharer(device, getIndex(position)); {

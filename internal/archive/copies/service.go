@@ -26,6 +26,8 @@ type Holdings interface {
 	// ClassifyVersions returns the status that a complete copy of each of versions, whose claim is source, has. The empty
 	// tree also stands for the claim alone. Any other tree that source does not reference is StatusNotHeld.
 	ClassifyVersions(source *claim.Claim, versions []Version) ([]Status, error)
+	// IsErased reports whether this device has given up a version because of a purge.
+	IsErased(project claim.ProjectID, version completeness.Version, isMove bool) (bool, error)
 	// IsWaitingForSpace reports whether a full disk keeps a tree from arriving.
 	IsWaitingForSpace(claim.ProjectID, tree.Root) bool
 	// HoldsProject reports whether every current version of the project is complete and required here.

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
@@ -132,6 +134,27 @@ func TestHostsThatLoseAccessHandOverTheOnlyCopies(t *testing.T) {
 	f.setRoles("a", catalog.RoleRead)
 	f.revoke(permitted[0])
 	f.waitForCopies([]*apitest.Server{former[0], permitted[1], permitted[2]}, 3, 3)
+}
+
+func TestFormerHostFreesTheCopiesThatTheOthersHavePurged(t *testing.T) {
+	f := newPrivateFixture(t)
+	f.setCopies(2)
+	hosts := f.addHosts("abc", ample)
+	f.setRoles("ab", catalog.RoleRead)
+	f.writeFiles(2)
+	f.waitForCopies(hosts[:2], 2, 2)
+	f.evictAll() // Only one other device can now confirm a copy.
+	f.setRoles("a", catalog.RoleNone)
+	_, err := f.writer.Purge(t.Context(), apitype.PurgeRequest{Path: apitest.Project, Confirm: true})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 2, f.countCopies(hosts[:1]))
+	for _, server := range []**apitest.Server{&f.writer, &hosts[1]} {
+		(*server).Stop()
+		testutil.RequireNoError(t, config.Update((*server).Node.Options.Directory, func(settings *config.Config) { settings.PurgeDelay = time.Second }))
+		*server = (*server).Restart()
+	}
+	f.waitUntilUnserved(hosts[0])
+	testutil.RequireEqual(t, 0, f.countCopies(hosts[:1]))
 }
 
 func TestGroupOfALargePoolMovesToThePermittedHosts(t *testing.T) {

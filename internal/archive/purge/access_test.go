@@ -1,6 +1,7 @@
 package purge_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -60,6 +62,21 @@ func TestOnlyDevicesWithAccessLearnThePathOfAPurge(t *testing.T) {
 	testutil.RequireEqual(t, map[string]apitype.PurgeState{
 		administrator.Node.DeviceName(): apitype.PurgePending, former.Node.DeviceName(): apitype.PurgeUnconfirmed,
 	}, states)
+}
+
+func TestPruneSendsNoRootToADeviceWithoutAccess(t *testing.T) {
+	administrator, keeper, mover, vault := startMoveMesh(t)
+	mover.moveAndDelete()
+	waitForEqualClaims(administrator, keeper, mover)
+	syncAll(administrator, keeper)
+	mover.Stop()
+	_, err := administrator.Node.SetPrivacy(t.Context(), apitest.Project, true, acceptExclusion)
+	testutil.RequireNoError(t, err)
+	vault.Node.Transport().HandleCalls("tree-search/1", func(_ context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+		t.Errorf("expected no request, actual %s", request)
+		return []byte(`[{"complete":true}]`), nil
+	})
+	testutil.RequireEqual(t, "pruned [], spared 2, unsearched [trailer]", describePlan(administrator.pruneAll()))
 }
 
 func TestGuestWithReadAccessErasesButNeitherPurgesNorCancels(t *testing.T) {

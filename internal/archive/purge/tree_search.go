@@ -112,7 +112,7 @@ func (s *Service) searchOtherProjects(ctx context.Context, pruned claim.ProjectI
 			unsubscribed = append(unsubscribed, project.ID)
 		}
 	}
-	results := s.searchSubscribers(ctx, unsubscribed, roots, authors)
+	results := s.searchSubscribers(ctx, pruned, unsubscribed, roots, authors)
 	s.syncProjects(ctx, subscribed...)
 	for ; len(subscribed) > 0 && err == nil; subscribed = subscribed[1:] {
 		results[subscribed[0]], err = s.searchOwnClaims(ctx, subscribed[0], roots)
@@ -127,7 +127,8 @@ func (s *Service) mayHaveMovedTo(author claim.DeviceID, project claim.ProjectID)
 }
 
 // searchSubscribers asks the reachable subscribers of each of projects in turn, until one has a complete result.
-func (s *Service) searchSubscribers(ctx context.Context, projects []claim.ProjectID, roots []tree.Root, authors map[claim.DeviceID]bool) map[claim.ProjectID]searchResult {
+// It asks only those with access to pruned, to which roots belong.
+func (s *Service) searchSubscribers(ctx context.Context, pruned claim.ProjectID, projects []claim.ProjectID, roots []tree.Root, authors map[claim.DeviceID]bool) map[claim.ProjectID]searchResult {
 	var dials sync.WaitGroup
 	defer dials.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -135,11 +136,12 @@ func (s *Service) searchSubscribers(ctx context.Context, projects []claim.Projec
 	// All probes start at once, so the offline devices cost one timeout in all.
 	devicesByProject, probes := map[claim.ProjectID][]claim.DeviceID{}, map[claim.DeviceID]func() bool{}
 	for _, project := range projects {
-		devicesByProject[project] = s.listSearchDevices(project, authors)
+		devicesByProject[project] = s.listSearchDevices(pruned, project, authors)
 		for _, device := range devicesByProject[project] {
 			if probes[device] == nil {
 				probe := sync.OnceValue(func() bool {
-					return callDevice[searchResult](ctx, s.options.Transport, device, searchServiceName, searchRequest{}, 1, syncTimeout) != nil
+					return callDevice[searchResult](ctx, s.options.Transport, device, searchServiceName, searchRequest{}, 1, syncTimeout) != nil &&
+						s.catalog.WaitForAccess(ctx, device, pruned) == nil
 				})
 				probes[device] = probe
 				dials.Go(func() { probe() })
@@ -171,13 +173,16 @@ func (s *Service) searchSubscribers(ctx context.Context, projects []claim.Projec
 
 // listSearchDevices returns subscribers of project: first those among authors, whose claims may have reached no other
 // device, then the keepers and hosts, then the followers, each starting with those that have an open link.
-func (s *Service) listSearchDevices(project claim.ProjectID, authors map[claim.DeviceID]bool) []claim.DeviceID {
+func (s *Service) listSearchDevices(pruned, project claim.ProjectID, authors map[claim.DeviceID]bool) []claim.DeviceID {
 	isLinked := map[claim.DeviceID]bool{}
 	for _, link := range s.options.Transport.ListLinks() {
 		isLinked[link.Remote()] = true
 	}
 	var writers, holders, followers []claim.DeviceID
 	for _, subscriber := range s.catalog.ListSubscribers(project) {
+		if s.catalog.GetRole(subscriber.Device, pruned) == catalog.RoleNone {
+			continue
+		}
 		group := &followers
 		if authors[subscriber.Device] {
 			group = &writers
