@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,8 +24,10 @@ const (
 	slotDuration = 500 * time.Millisecond
 	// A grant reserves its slot for grantTimeout and two round trips.
 	grantTimeout = 200 * time.Millisecond
-	// A client that waits for a first copy, or that is faster than this device, ranks as if it had waited this much longer.
-	firstCopyLead, fastClientLead = 10 * time.Second, 15 * time.Second
+	// A client that is far faster than this device ranks as if it had waited for clientLead longer, and a host shorter.
+	clientLead = 15 * time.Second
+	// Seeded trees are ordered by their unsent bytes in multiples of seedSizeStep.
+	seedSizeStep = 4 << 20
 	// After busyTimeout without a grant, the client asks again.
 	busyTimeout = 20 * time.Second
 )
@@ -46,18 +50,67 @@ func (s *environment) estimateSlotDuration(source, destination claim.DeviceID, b
 
 // admissionState is the server's state of admission control.
 type admissionState struct {
-	// slotClients have a metered upload or a grant. waitingClients have been told that the server is busy.
+	// slotClients have a metered upload or a grant. waiters have been told that the server is busy.
 	slotClients    map[*client]struct{}
-	waitingClients rankHeap[*client]
+	waiters        map[*client]waiter
 	isTimerRunning bool
 	// lastSentStart and lastSentTime are when the last metered upload that was sent began and ended.
 	lastSentStart, lastSentTime time.Time
 }
 
+// waiter describes a refused request.
+type waiter struct {
+	priority priority
+	// seeded is nil unless this device seeds the request's tree.
+	seeded    *watchedTree
+	startTime time.Time
+}
+
+// compare puts seeded parts first, which no other device can send, and lets the tree with the least unsent bytes
+// leave first, whichever clients ask for it.
+func (w waiter) compare(other waiter) int {
+	countSteps := func(t *watchedTree) int64 {
+		if t == nil {
+			return math.MaxInt64
+		}
+		return max(t.key.root.Size-t.exportedBytes, 0) / seedSizeStep
+	}
+	return cmp.Or(cmp.Compare(w.priority, other.priority), cmp.Compare(countSteps(w.seeded), countSteps(other.seeded)), w.startTime.Compare(other.startTime))
+}
+
+// newWaiterLocked takes the watcher that findSeededWatcherLocked has returned. The speed of a first hop matters more than
+// its own need for the part, because the other devices get the part from it.
+func (c *client) newWaiterLocked(requestPriority priority, seeded *watcher) waiter {
+	s, result := c.server, waiter{priority: requestPriority, startTime: time.Now()}
+	if s.getUploadRate(c.link.Remote()) >= fasterRatio*s.getUploadRate(s.Self) {
+		result.startTime = result.startTime.Add(-clientLead)
+	}
+	if seeded == nil {
+		return result
+	}
+	switch result.seeded = seeded.tree; {
+	case seeded.hasFasterPeerLocked():
+		result.priority = max(requestPriority, priorityHostCopy)
+	case requestPriority == priorityHostCopy:
+		result.priority, result.startTime = priorityCurrent, result.startTime.Add(clientLead)
+	}
+	return result
+}
+
+// findNextWaiterLocked returns nil if no client waits.
+func (s *server) findNextWaiterLocked() (next *client) {
+	for c, candidate := range s.waiters {
+		if next == nil || candidate.compare(s.waiters[next]) < 0 {
+			next = c
+		}
+	}
+	return next
+}
+
 // isLaggingLocked reports whether an upload is late because of its own path: later ones have ended, or none has for long.
 func (c *client) isLaggingLocked(open *upload) bool {
 	s := c.server
-	timeout := s.estimateSlotDuration(s.Self, c.link.Remote(), open.request.estimateReplySize())*3/2 + 2*c.link.RoundTrip() + grantTimeout
+	timeout := s.estimateSlotDuration(s.Self, c.link.Remote(), open.request.estimateReplySize())*3/2 + c.getGrantTimeout()
 	return time.Since(open.startTime) > timeout && (s.lastSentStart.After(open.startTime) || time.Since(s.lastSentTime) > timeout)
 }
 
@@ -66,7 +119,7 @@ func (c *client) isLaggingLocked(open *upload) bool {
 func (c *client) countSlotsLocked(limit priority) float64 {
 	s := c.server
 	uplinkRate, usedCount := float64(s.getUploadRate(s.Self)), 0.0
-	if c.hasGrantLocked() && c.rank.priority <= limit {
+	if c.hasGrantLocked() && c.grantPriority <= limit {
 		usedCount++
 	}
 	if len(c.meteredUploads) > 0 && !c.isLaggingLocked(c.meteredUploads[0]) {
@@ -77,44 +130,47 @@ func (c *client) countSlotsLocked(limit priority) float64 {
 	return min(usedCount, float64(s.getDownloadRate(c.link.Remote()))/uplinkRate, uploadSlotCount-1)
 }
 
+func (c *client) getGrantTimeout() time.Duration { return grantTimeout + 2*c.link.RoundTrip() }
+
 func (c *client) hasGrantLocked() bool { return time.Now().Before(c.grantExpiry) }
 
 // hasFreeSlotLocked is also false while higher priorities fill the uplink, behind which a reply would wait without a bound.
 func (s *server) hasFreeSlotLocked(requestPriority priority) bool {
 	var usedCount, precedingCount float64
 	for c := range s.slotClients {
-		if len(c.meteredUploads) == 0 && !c.hasGrantLocked() {
+		isExpected := time.Since(c.exportTime) < c.getGrantTimeout()
+		if len(c.meteredUploads) == 0 && !c.hasGrantLocked() && !isExpected {
 			delete(s.slotClients, c)
 			continue
 		}
 		usedCount, precedingCount = usedCount+c.countSlotsLocked(requestPriority), precedingCount+c.countSlotsLocked(requestPriority-1)
+		if isExpected && c.exportPriority < requestPriority {
+			precedingCount++ // Its next request is probably on its way.
+		}
 	}
 	return usedCount < uploadSlotCount && precedingCount < uploadSlotCount-1
 }
 
 // admitUploadLocked takes a slot for a metered request. Otherwise it sends a busy message and reports false.
-func (c *client) admitUploadLocked(opened *upload, isFirstCopy bool) bool {
-	s, requestPriority := c.server, opened.slotPriority
-	isNext := len(s.waitingClients) == 0 || requestPriority < s.waitingClients[0].rank.priority
-	if c.hasGrantLocked() || (isNext && s.hasFreeSlotLocked(requestPriority)) {
-		c.grantExpiry, c.meteredUploads, s.slotClients[c] = time.Time{}, append(c.meteredUploads, opened), struct{}{}
+func (c *client) admitUploadLocked(opened *upload, seeded *watcher) bool {
+	s, candidate := c.server, c.newWaiterLocked(opened.request.priority, seeded)
+	defer s.sendGrantsLocked()
+	next := s.findNextWaiterLocked()
+	isNext := next == nil || candidate.priority < s.waiters[next].priority
+	if c.hasGrantLocked() || (isNext && s.hasFreeSlotLocked(candidate.priority)) {
+		if opened.slotPriority = candidate.priority; c.hasGrantLocked() {
+			opened.slotPriority = min(candidate.priority, c.grantPriority) // It must fill the slot that was granted.
+		}
 		opened.slotBytes = min(opened.request.maxSize, int(float64(s.getUploadRate(s.Self))*slotDuration.Seconds()))
-		c.slotBytes[requestPriority] += opened.slotBytes
-		s.sendGrantsLocked()
+		c.slotBytes[opened.slotPriority] += opened.slotBytes
+		c.exportTime = time.Time{}
+		c.grantExpiry, c.meteredUploads, s.slotClients[c] = time.Time{}, append(c.meteredUploads, opened), struct{}{}
 		return true
 	}
-	waiting := rank{requestPriority, time.Now()}
-	if isFirstCopy {
-		waiting.deadline = waiting.deadline.Add(-firstCopyLead)
-	}
-	if s.getUploadRate(c.link.Remote()) >= fasterRatio*s.getUploadRate(s.Self) {
-		waiting.deadline = waiting.deadline.Add(-fastClientLead)
-	}
-	if c.position == 0 || waiting.compare(c.rank) < 0 {
-		s.waitingClients.putItem(c, waiting)
+	if previous, isWaiting := s.waiters[c]; !isWaiting || candidate.compare(previous) < 0 {
+		s.waiters[c] = candidate
 	}
 	c.link.Send(transport.ClassControl, startMessage(typeBusy, opened.id, 0))
-	s.sendGrantsLocked()
 	return false
 }
 
@@ -127,19 +183,22 @@ func (c *client) releaseSlotLocked(ended *upload, wasSent bool) {
 	c.slotBytes[ended.slotPriority] -= ended.slotBytes
 	if c.meteredUploads = slices.Delete(c.meteredUploads, index, index+1); wasSent {
 		s.lastSentStart, s.lastSentTime = ended.startTime, time.Now()
+		if ended.export != nil {
+			c.exportPriority, c.exportTime = ended.slotPriority, time.Now()
+		}
 	}
 	s.sendGrantsLocked()
 }
 
 // sendGrantsLocked gives the free slots to the waiting clients. While any remain, a timer follows the expiry of slots.
 func (s *server) sendGrantsLocked() {
-	for len(s.waitingClients) > 0 && s.hasFreeSlotLocked(s.waitingClients[0].rank.priority) {
-		next := s.waitingClients[0]
-		s.waitingClients.removeItem(next)
-		next.grantExpiry, s.slotClients[next] = time.Now().Add(grantTimeout+2*next.link.RoundTrip()), struct{}{}
+	for next := s.findNextWaiterLocked(); next != nil && s.hasFreeSlotLocked(s.waiters[next].priority); next = s.findNextWaiterLocked() {
+		next.grantPriority = s.waiters[next].priority
+		delete(s.waiters, next)
+		next.grantExpiry, s.slotClients[next] = time.Now().Add(next.getGrantTimeout()), struct{}{}
 		next.link.Send(transport.ClassControl, startMessage(typeGrant, 0, 0))
 	}
-	if len(s.waitingClients) > 0 && !s.isTimerRunning {
+	if len(s.waiters) > 0 && !s.isTimerRunning {
 		s.isTimerRunning = true
 		s.runLockedAfter(grantTimeout, func() {
 			s.isTimerRunning = false

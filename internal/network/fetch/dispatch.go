@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 // dispatchLocked sends requests in the order of their downloads until the source's window is full. A holder that yields
 // none leaves the queue, and returns with the next event of its download.
 func (s *source) dispatchLocked() {
-	for len(s.queue) > 0 && (s.hasRoomLocked(s.queue[0].rank.priority) || s.queue[0].hasSeekRoomLocked()) {
+	for len(s.queue) > 0 && (s.hasRoomLocked(s.queue[0].rank.priority) || s.queue[0].hasSeekRoomLocked() || s.queue[0].needsSecondRequest()) {
 		first := s.queue[0]
 		selected := first.selectUnitLocked()
 		switch {
@@ -34,6 +36,14 @@ func (s *source) dispatchLocked() {
 			return
 		}
 	}
+}
+
+// needsSecondRequest reports whether this device is a good first hop that has only one request at the author. With a
+// second one it keeps its slot there, instead of leaving it to another tree.
+func (h *holder) needsSecondRequest() bool {
+	q, author := h.source.downloader, h.download.author
+	return len(h.source.calls) == 1 && h.source.link.Remote() == author && q.bufferedBytes < content.DownloadMemory &&
+		q.getUploadRate(q.Self) >= fasterRatio*q.getUploadRate(author)
 }
 
 // selectRarestLocked returns the rarest unit among those of the first trees in the queue. A scarce uplink is

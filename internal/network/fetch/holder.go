@@ -198,6 +198,9 @@ func (s *source) handleOffer(watchID uint64, received offer) {
 		return
 	case offerIncomplete:
 		h.isComplete = false
+	case offerTakenByHost:
+		d.watchHostLocked(received.host)
+		fallthrough
 	case offerTaken:
 		h.takenParts.addParts(received.partIndexes...)
 		return

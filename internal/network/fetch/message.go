@@ -245,19 +245,29 @@ const (
 	// offerTaken withholds the listed parts, which other devices are getting, until offerReleased lists them.
 	offerTaken
 	offerReleased
+	// offerTakenByHost is offerTaken with the recipient, a host, to which keepers rarely have a link.
+	offerTakenByHost
 )
 
 type offer struct {
 	kind        offerKind
+	host        claim.DeviceID
 	partIndexes []int
 }
 
 func (o offer) encode(watchID uint64) []byte {
-	return appendUvarints(append(startMessage(typeOffer, watchID, 1+2*len(o.partIndexes)), byte(o.kind)), o.partIndexes...)
+	message := append(startMessage(typeOffer, watchID, 1+len(o.host)+2*len(o.partIndexes)), byte(o.kind))
+	if o.kind == offerTakenByHost {
+		message = append(message, o.host[:]...)
+	}
+	return appendUvarints(message, o.partIndexes...)
 }
 
 func readOffer(decoder *codec.Decoder) offer {
-	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerReleased)))}
+	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerTakenByHost)))}
+	if result.kind == offerTakenByHost {
+		result.host = claim.DeviceID(decoder.ReadRef())
+	}
 	for decoder.Len() > 0 && len(result.partIndexes) < maxPartCount {
 		result.partIndexes = append(result.partIndexes, int(decoder.ReadBounded(maxPartCount-1)))
 	}

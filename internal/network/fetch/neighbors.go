@@ -106,6 +106,18 @@ func (d *download) needsWatchLocked(s *source) bool {
 	}
 }
 
+// watchHostLocked makes a host that gets parts from the author a likely holder, and links to it.
+func (d *download) watchHostLocked(host claim.DeviceID) {
+	q := d.downloader
+	if !slices.Contains(d.likelyHolders, host) && len(d.likelyHolders) < maxAuthorsPerSearch && host != q.Self {
+		d.likelyHolders = append(slices.Clip(d.likelyHolders), host)
+		d.startWatchesLocked()
+	}
+	if slices.Contains(d.likelyHolders, host) {
+		q.group.Go(func() { q.Topology.LinkDevices(d.key.project, host) })
+	}
+}
+
 // widenWatchesLocked follows a failure of the preferred sources.
 func (d *download) widenWatchesLocked() {
 	if !d.hasWideWatches {

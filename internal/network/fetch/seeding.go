@@ -103,10 +103,6 @@ func (w *watcher) hasFasterPeerLocked() bool {
 	})
 }
 
-func (t *watchedTree) isUnsent(partIndex int) bool {
-	return t.exports[partIndex] == nil || t.exports[partIndex].recipientCount == 0
-}
-
 func (t *watchedTree) addRecipientLocked(c *client, opened *upload) {
 	part := t.exports[opened.request.getExportIndex()]
 	if part == nil {
@@ -114,7 +110,11 @@ func (t *watchedTree) addRecipientLocked(c *client, opened *upload) {
 	}
 	opened.export, part.recipientCount, part.openCount = part, part.recipientCount+1, part.openCount+1
 	if part.isTaken() {
-		part.announceLocked(offerTaken)
+		taken := offer{kind: offerTaken}
+		if opened.request.priority == priorityHostCopy {
+			taken = offer{kind: offerTakenByHost, host: c.link.Remote()}
+		}
+		part.announceLocked(taken)
 		part.scheduleStuckCheckLocked(c, opened)
 	}
 }
@@ -130,13 +130,15 @@ func (t *watchedTree) addExportLocked(s *server, received request) *export {
 		t.exports = map[int]*export{}
 	}
 	t.exports[received.getExportIndex()] = added
+	t.exportedBytes += int64(received.estimateReplySize())
 	return added
 }
 
-func (e *export) announceLocked(kind offerKind) {
+func (e *export) announceLocked(sent offer) {
+	sent.partIndexes = []int{e.partIndex}
 	for _, other := range e.tree.watchers {
 		if other.author != (claim.DeviceID{}) {
-			other.sendOfferLocked(offer{kind: kind, partIndexes: []int{e.partIndex}})
+			other.sendOfferLocked(sent)
 		}
 	}
 }
@@ -159,7 +161,7 @@ func (e *export) endUploadLocked(wasSent bool) {
 	switch wasTaken := e.isTaken(); {
 	case !wasSent:
 		if e.recipientCount--; wasTaken {
-			e.announceLocked(offerReleased)
+			e.announceLocked(offer{kind: offerReleased})
 		}
 	case wasTaken && e.openCount == 0:
 		e.server.runLockedAfter(e.spreadDelay, e.releaseLocked)
@@ -168,7 +170,7 @@ func (e *export) endUploadLocked(wasSent bool) {
 
 func (e *export) releaseLocked() {
 	e.limit *= exportGrowthFactor
-	e.announceLocked(offerReleased)
+	e.announceLocked(offer{kind: offerReleased})
 }
 
 // scheduleStuckCheckLocked releases a taken part whose upload lags for long. Its recipient is the bottleneck then.

@@ -51,9 +51,12 @@ type client struct {
 	unsentBytes [priorityCount]int
 	readerCount int
 	watchers    map[uint64]*watcher
-	// ranked is the client's position among those that wait for a grant.
-	ranked
-	grantExpiry time.Time
+	// The client has a grant for grantPriority until grantExpiry.
+	grantPriority priority
+	grantExpiry   time.Time
+	// A seeded part was sent to the client with exportPriority at exportTime, which its next admission resets.
+	exportPriority priority
+	exportTime     time.Time
 	// meteredUploads is in the order of admission. slotBytes sums their field of that name.
 	meteredUploads []*upload
 	slotBytes      [priorityCount]int
@@ -67,7 +70,7 @@ type upload struct {
 	startTime time.Time
 	// export is nil unless the request is for a part that this device seeds.
 	export *export
-	// slotPriority is that of the request, or lower if other clients should get its slot.
+	// slotPriority is the priority with which a metered request competes for a slot.
 	slotPriority priority
 	// slotBytes is the size of the reply, up to one slot.
 	slotBytes int
@@ -79,7 +82,7 @@ func newServer(shared *environment) *server {
 	return &server{
 		environment: shared, isServed: map[claim.ProjectID]bool{}, trees: map[treeKey]*watchedTree{},
 		blockedClients: map[*client]struct{}{}, links: map[claim.DeviceID][]Link{},
-		admissionState: admissionState{slotClients: map[*client]struct{}{}},
+		admissionState: admissionState{slotClients: map[*client]struct{}{}, waiters: map[*client]waiter{}},
 	}
 }
 
@@ -113,7 +116,7 @@ func (c *client) close() (keys []treeKey) {
 		keys = append(keys, closed.key)
 		closed.removeLocked()
 	}
-	s.waitingClients.removeItem(c)
+	delete(s.waiters, c)
 	c.grantExpiry = time.Time{}
 	for _, open := range c.uploads {
 		c.endUploadLocked(open, false)
@@ -139,17 +142,13 @@ func (c *client) handleRequest(id uint64, received request) error {
 	if c.uploads[id] != nil || len(c.uploads) >= maxOpenCallCount {
 		return fmt.Errorf("request %d is already open or exceeds the limit of %d open requests", id, maxOpenCallCount)
 	}
-	opened := &upload{id: id, request: received, startTime: time.Now(), slotPriority: received.priority}
+	opened := &upload{id: id, request: received, startTime: time.Now()}
 	seeded := c.findSeededWatcherLocked(received)
 	if !c.mayAccessLocked(received.project) || (seeded != nil && seeded.refuseIfTakenLocked(received.getExportIndex())) {
 		c.sendEmptyReply(id)
 		return nil
 	}
-	isFirstCopy := seeded != nil && seeded.tree.isUnsent(received.getExportIndex())
-	if isFirstCopy && seeded.hasFasterPeerLocked() {
-		opened.slotPriority = max(received.priority, priorityHostCopy)
-	}
-	if isMetered(c.link, received.priority, received.partIndex) && !c.admitUploadLocked(opened, isFirstCopy) {
+	if isMetered(c.link, received.priority, received.partIndex) && !c.admitUploadLocked(opened, seeded) {
 		return nil
 	}
 	if seeded != nil {

@@ -18,7 +18,7 @@ func insertBytes(data []byte, offset int, inserted []byte) []byte {
 	return slices.Concat(data[:offset], inserted, data[offset:])
 }
 
-func requireAtMost[Value int64 | time.Duration](t *testing.T, subject string, limit, actual Value) {
+func requireAtMost[Value int64 | float64 | time.Duration](t *testing.T, subject string, limit, actual Value) {
 	t.Helper()
 	if actual > limit {
 		t.Fatalf("%s: expected at most %v, actual %v", subject, limit, actual)

@@ -12,8 +12,9 @@ import (
 type watchedTree struct {
 	key      treeKey
 	watchers []*watcher
-	// exports holds the parts that this device has seeded, by index.
-	exports map[int]*export
+	// exports holds the parts that this device has seeded, by index. exportedBytes is their size.
+	exports       map[int]*export
+	exportedBytes int64
 	// requestCounts counts the admitted requests for each part.
 	requestCounts map[int]int
 }
