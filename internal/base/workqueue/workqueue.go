@@ -32,6 +32,7 @@ func (g *Group) Go(task func()) bool {
 	}
 	go func() {
 		defer g.running.Done()
+		growStack()
 		task()
 	}()
 	return true
@@ -42,6 +43,7 @@ func (g *Group) RunAfter(delay time.Duration, task func()) *time.Timer {
 	return time.AfterFunc(delay, func() {
 		if g.addTask() {
 			defer g.running.Done()
+			growStack()
 			task()
 		}
 	})

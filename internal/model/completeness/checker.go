@@ -143,6 +143,9 @@ func (c *checker) checkChildren(ctx context.Context, children []tree.Root) (isSt
 }
 
 func (c *checker) readNodeState(node tree.Root) (completeness, error) {
+	if !c.project.store.MayContain(node.Ref) {
+		return unknown, nil
+	}
 	// A reindex deletes stale node states before it finishes, so its state is read before the node state.
 	isReindexed := c.project.isReindexed(c.epoch)
 	value, isPresent, err := indexrow.Read(c.tracker.index, encodeTreeKey(tableCompleteness, c.project.id, node))
