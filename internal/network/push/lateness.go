@@ -19,6 +19,8 @@ const (
 	// It is punctual again after lateMemory without one.
 	minLateDuration = 400 * time.Millisecond
 	lateMemory      = 3 * time.Second
+	// A parent is left for a slow or avoided one only after downgradeDelay, since a few large documents also make it late.
+	downgradeDelay, complaintMemory = 3 * time.Second, minMoveInterval + time.Second
 	// The fastest delay rises by one part in driftDivisor of the elapsed time, which covers the drift of two clocks.
 	driftDivisor = 5000
 	// The interval between two moves away from late parents doubles within these bounds, because the cause may still be
@@ -36,6 +38,17 @@ type delayMeter struct {
 	lateStartTime, lateTime time.Time
 	// noticeTime is when the sender was last told so.
 	noticeTime time.Time
+	// The remote has been blamed as a parent from complaintStartTime until complaintTime, without a gap of complaintMemory.
+	complaintStartTime, complaintTime time.Time
+}
+
+// recordComplaint reports whether the complaints have lasted for downgradeDelay.
+func (m *delayMeter) recordComplaint() bool {
+	if time.Since(m.complaintTime) > complaintMemory {
+		m.complaintStartTime = time.Now()
+	}
+	m.complaintTime = time.Now()
+	return time.Since(m.complaintStartTime) >= downgradeDelay
 }
 
 // addSample returns by how much offset exceeds the least one.
@@ -155,10 +168,15 @@ func (p *Pusher) avoidParentLocked(t *pushTree) {
 	avoided := t.listParentHouseholdLocked()
 	// A slow substitute that is late too is worse than the parents that it replaced.
 	isSlowParent := p.options.Topology.GetProfile(t.parent.link.Remote()).UploadRate < minForwarderRate
-	hasAlternative := slices.ContainsFunc(t.candidates, func(next candidate) bool {
+	index := slices.IndexFunc(t.candidates, func(next candidate) bool {
 		return !slices.Contains(avoided, next.device) && (isSlowParent || !a.isAvoided(next.device))
 	})
-	if !hasAlternative {
+	if index < 0 {
+		return
+	}
+	substitute := t.candidates[index]
+	isDowngrade := a.isAvoided(substitute.device) || (!isSlowParent && substitute.home.uploadRate < minForwarderRate)
+	if isDowngrade && !t.parent.delays.recordComplaint() {
 		return
 	}
 	if now.Sub(a.moveTime) > avoidanceFactor*a.moveInterval+maxMoveInterval {

@@ -28,6 +28,19 @@ func TestChildrenLeaveASlowForwarder(t *testing.T) {
 	}
 }
 
+func TestChildrenLeaveTheOnlyFastKeeperOnlyIfItStaysSlow(t *testing.T) {
+	runCrew(t, listRates(1, 4), 5, func(c *crew) {
+		const typeSubscribe = 0x1a
+		subscriptionCount := c.countMessages(typeSubscribe)
+		c.households[0].SetRates(homeRate/5, fiberRate)
+		c.measureEdits(c.Nodes[1:], time.Second)
+		testutil.RequireEqual(c.t, 0, subscriptionCount.Load())
+		c.measureEdits(c.Nodes[1:], 8*time.Second)
+		times, _ := c.measureEdits(c.Nodes[1:], 4*time.Second)
+		requireAtMost(c.t, "p99 after the move", time.Second, getPercentile(times, 99))
+	})
+}
+
 func TestDeviceWithASlowDownlinkKeepsItsParent(t *testing.T) {
 	runCrew(t, listRates(4, 1), 5, func(c *crew) {
 		const typeSubscribe, slowIndex = 0x1a, 4
