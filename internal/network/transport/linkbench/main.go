@@ -58,7 +58,7 @@ func main() {
 	flag.DurationVar(&o.farRoundTrip, "far-round-trip", 0, "round trip to every second remote device (default: -round-trip)")
 	flag.DurationVar(&o.queueDelay, "buffer", time.Second, "buffer of each link")
 	flag.Float64Var(&o.lossPercent, "loss", 0, "percentage of lost packets in each direction")
-	flag.StringVar(&o.congestionControl, "congestion", "", "TCP congestion control (default: the system's)")
+	flag.StringVar(&o.congestionControl, "congestion", "", "TCP congestion control, which the devices cannot change (default: their choice)")
 	flag.DurationVar(&o.warmUp, "warm-up", 5*time.Second, "time of load before the measurement")
 	flag.DurationVar(&o.duration, "duration", 25*time.Second, "time to measure")
 	flag.IntVar(&o.index, "index", -1, "set in the child processes")
@@ -158,7 +158,7 @@ func (o options) setCongestionControl() error {
 	if err != nil {
 		return err
 	}
-	return exec.Command("ip", slices.Concat([]string{"route", "change"}, strings.Fields(string(route)), []string{"congctl", o.congestionControl})...).Run()
+	return exec.Command("ip", slices.Concat([]string{"route", "change"}, strings.Fields(string(route)), []string{"congctl", "lock", o.congestionControl})...).Run()
 }
 
 func (o options) printReports(reports []report) {
