@@ -73,6 +73,7 @@ type link struct {
 	downlink     DownlinkStatus
 	downlinkTime time.Time
 	jitter       jitterEstimator
+	noise        noiseAllowance
 	// prepaidSize is for the uplink's pauseDebt.
 	prepaidSize int
 }

@@ -22,6 +22,9 @@ const (
 	// another link is probed in each probeInterval.
 	sampleLifetime = 150 * time.Millisecond
 	probeInterval  = 100 * time.Millisecond
+
+	// Bulk data should use this share of a link's rate. Edits reach a downlink unannounced, so they need more room there.
+	expectedShare, expectedShareBesideEdits = 0.95, 0.85
 )
 
 // A delay that TCP does not see, in the send buffer, a busy process or for a retransmission, shrinks a window only beyond
@@ -272,7 +275,8 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int, now time.Time) {
 	sample := delaySample{
 		now: now, sendTime: last.sendTime, queueDelay: max(q.networkDelay, q.queueDelay-maxHostDelay), baseRoundTrip: q.delays.minRoundTrip,
-		ackedSize: float64(ackedBytes), shareCount: 1, isPathFull: q.link.downlink.IsFull || s.household.meter.isFull(now),
+		ackedSize: float64(ackedBytes), shareCount: 1, networkDelay: q.networkDelay,
+		isPathFull:  q.link.downlink.IsFull || s.household.meter.isFull(now),
 		canDecrease: float64(q.inFlight) > max(q.window.minSize, float64(q.link.bulk.inFlight)/2),
 	}
 	if q.class == ClassEdit && !q.isLossy(now) {
@@ -282,6 +286,7 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 		sample.shareCount, sample.pathRate, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked()+s.household.countOtherLinks(now), 1), q.getPathRate(), true
 		sample.isPaused = getLaterTime(q.link.pauses.bulkEnd, s.pauses.bulkEnd).After(last.sendTime)
 		s.measureJitterLocked(q, sample)
+		sample.noiseAllowance = q.link.noise.addSample(sample.queueDelay-q.link.jitter.allowance-q.window.getTarget(sample), s.measureShortfall(q, now), now)
 		// While the uplink's window is the limit, its queue must not shrink this one, or the first transfer could not use all of it.
 		if uplink := &s.windows[ClassBulk]; uplink.limitTime.After(last.sendTime) {
 			sample.queueDelay -= min(s.getUplinkDelay(now), uplink.getTarget(sample))
@@ -304,6 +309,19 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 	if load[ClassBulk] > 0 && delay > s.windows[ClassBulk].targetDelay/2 {
 		s.probeOtherLinkLocked(q, now)
 	}
+}
+
+// measureShortfall returns the share of its known rate by which the busier end of q's link is below its expected use, or
+// 0 if a rate is unknown.
+func (s *Scheduler) measureShortfall(q *Queue, now time.Time) float64 {
+	meter, downlink, downlinkShare := &s.household.meter, q.link.downlink, expectedShare
+	if meter.getRate() == 0 || downlink.Rate == 0 {
+		return 0
+	}
+	if now.Sub(q.link.pauses.bulkEnd) < statusLifetime {
+		downlinkShare = expectedShareBesideEdits
+	}
+	return min(expectedShare-meter.getRecentRate(now)/meter.getRate(), downlinkShare-float64(downlink.RecentRate)/float64(downlink.Rate))
 }
 
 func (s *Scheduler) measureJitterLocked(q *Queue, sample delaySample) {

@@ -61,6 +61,10 @@ type delaySample struct {
 	canDecrease bool
 	// isPathFull is set if pmesh's own traffic fills the link of either household.
 	isPathFull bool
+	// noiseAllowance adds to the target.
+	noiseAllowance time.Duration
+	// networkDelay is the part of queueDelay that TCP sees too.
+	networkDelay time.Duration
 	// isPaused is set if the window has paused for an edit since sendTime.
 	isPaused bool
 }
@@ -126,7 +130,7 @@ func (w *window) getTarget(sample delaySample) time.Duration {
 	if sample.pathRate > 0 { // On a slow path, the delay of one block behind another is no sign of a standing queue.
 		target += min(getTransferTime(minBlockSize, sample.pathRate), maxBlockDelay)
 	}
-	return target
+	return target + sample.noiseAllowance
 }
 
 // addSample adjusts the window. inFlight is its use before the acknowledgment.
@@ -153,8 +157,8 @@ func (w *window) addSample(sample delaySample, inFlight float64) {
 
 // compete takes a sample above the target, and reports whether the window keeps a share beside another program.
 func (w *window) compete(sample delaySample) bool {
-	// If the delay has doubled, the link is too slow for competingRate.
-	if !w.competeEnd.IsZero() && (sample.now.After(w.competeEnd) || sample.queueDelay > 2*w.yieldDelay+minForeignDelay) {
+	// If the delay has tripled, the link is too slow for competingRate.
+	if !w.competeEnd.IsZero() && (sample.now.After(w.competeEnd) || sample.networkDelay > 3*w.yieldDelay) {
 		w.size, w.yieldTime, w.competeEnd = w.minSize, time.Time{}, time.Time{}
 	}
 	if w.competeEnd.IsZero() && (w.yieldTime.IsZero() || sample.queueDelay < w.yieldDelay/2) { // A queue that shrinks is this window's.
