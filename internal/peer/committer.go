@@ -29,7 +29,7 @@ func (c subscribedCommitter) CommitWithContent(ctx context.Context, body claim.B
 	if project.IsProvisional {
 		names := []string{project.Name}
 		build := func(now time.Time) ([]claim.Body, error) {
-			return c.peer.catalog.BuildSubscriptions(names, project.Mode, now), nil
+			return c.peer.catalog.BuildUnsyncedSubscriptions(names, project.Mode, now), nil
 		}
 		if _, err := c.peer.commitRequest(ctx, names, project.Mode, build); err != nil {
 			return nil, err

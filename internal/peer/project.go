@@ -26,7 +26,7 @@ func (p *Peer) CreateProjects(ctx context.Context, names []string) (blob.Ref, er
 	if err != nil {
 		return blob.Ref{}, err
 	}
-	p.waitForCatalog(ctx, nil)
+	isCaughtUp := p.waitForCatalog(ctx, nil)
 	if self := p.Device(); self.IsGuest && slices.ContainsFunc(names, p.isUnknownProject) {
 		return blob.Ref{}, errcode.Forbidden.Errorf("member %q is a guest, so it cannot create a project: ask an administrator", self.MemberName)
 	}
@@ -34,6 +34,9 @@ func (p *Peer) CreateProjects(ctx context.Context, names []string) (blob.Ref, er
 		return blob.Ref{}, err
 	}
 	return p.createProjects(ctx, names, func(now time.Time) ([]claim.Body, error) {
+		if !isCaughtUp {
+			return p.catalog.BuildUnsyncedSubscriptions(names, catalog.ModeKeep, now), nil
+		}
 		return p.catalog.BuildSubscriptions(names, catalog.ModeKeep, now), nil
 	})
 }

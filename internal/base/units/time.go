@@ -54,6 +54,9 @@ func ParseDeadline(text string, now time.Time) (time.Time, error) {
 	if duration, err := ParseDuration(text); err == nil && !isAmbiguous {
 		return now.Add(duration), nil
 	}
+	if strings.EqualFold(strings.TrimSpace(text), "tomorrow") {
+		text = getWallTime(now).Add(day).Format(time.DateOnly)
+	}
 	return ParseTime(text, now)
 }
 

@@ -114,7 +114,7 @@ func (p *project) hasEverHadRole(entry *device, role Role) bool {
 	if entry != nil && slices.ContainsFunc(entry.grants, wasGranted) {
 		return true
 	}
-	return !entry.isGuest() && (!table.wasPrivate || table.wasOpened || p.hasOpenCreation())
+	return !entry.isGuest() && (!table.wasPrivate || table.wasOpened || table.wasCreatedOpen || p.hasOpenCreation())
 }
 
 // hasOpenCreation reports whether a device that is no guest has subscribed to p as an open project.
@@ -146,11 +146,12 @@ func (c *Catalog) WasEverPrivate(id claim.ProjectID) bool {
 	return c.projects[id].getAccessTable().wasPrivate
 }
 
-// WasCreatedOpen reports whether a project is known to have been created as an open one.
+// WasCreatedOpen reports whether a project is known to have been created as an open one, or this device has taken it for one.
 func (c *Catalog) WasCreatedOpen(id claim.ProjectID) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.projects[id] != nil && c.projects[id].hasOpenCreation()
+	entry := c.projects[id]
+	return entry != nil && (entry.wasTakenForOpen || entry.access.wasCreatedOpen || entry.hasOpenCreation())
 }
 
 // SetTime sets the time by which grants expire, and reports whether any has an expiry. The caller then repeats the call.

@@ -135,7 +135,11 @@ func (c *Catalog) BuildPrivacy(projectName string, isPrivate bool, now time.Time
 	}
 	table := c.findProject(projectName).getAccessTable()
 	if isPrivate {
-		b.addSetting(projectName, allMembers, RoleNone, noExpiry)
+		privacy := RoleNone
+		if !table.wasPrivate {
+			privacy = roleFormerlyOpen
+		}
+		b.addSetting(projectName, allMembers, privacy, noExpiry)
 		if !table.isPrivate {
 			b.addSetting(projectName, b.authority.MemberName, RoleWrite, noExpiry)
 		}

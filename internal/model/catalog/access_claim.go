@@ -24,8 +24,11 @@ const (
 // String returns "none", "read" or "write".
 func (r Role) String() string { return [...]string{"none", "read", "write", "default"}[r] }
 
-// allMembers is the subject of the settings that make a project private, with RoleNone, or open, with RoleWrite.
+// allMembers is the subject of the settings that make a project private, with RoleNone or roleFormerlyOpen, or open, with RoleWrite.
 const allMembers = ""
+
+// roleFormerlyOpen makes a project private, and records that it was created open.
+const roleFormerlyOpen = RoleRead
 
 // noExpiry is the expiry of a setting that has none.
 const noExpiry = math.MaxInt64

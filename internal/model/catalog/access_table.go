@@ -28,6 +28,8 @@ type accessTable struct {
 	digest blob.Ref
 	// wasPrivate and wasOpened are set if any setting that counts makes the project private, or open.
 	wasPrivate, wasOpened bool
+	// wasCreatedOpen is set if any has roleFormerlyOpen.
+	wasCreatedOpen bool
 }
 
 // memberAccess is the result of one subject's settings.
@@ -115,6 +117,7 @@ func (c *Catalog) computeAccessTable(settings accessSettings, removals map[strin
 			continue
 		}
 		table.isPrivate, table.wasOpened = access.limit < RoleWrite, access.highestRole == RoleWrite
+		table.wasCreatedOpen = slices.ContainsFunc(counted, func(s *accessSetting) bool { return s.role == roleFormerlyOpen })
 		table.wasPrivate = slices.ContainsFunc(counted, func(s *accessSetting) bool { return s.role < RoleWrite })
 	}
 	if len(summary) > 0 {

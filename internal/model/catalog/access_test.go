@@ -146,3 +146,22 @@ func TestGrantsSurviveTheOrdinaryRevocationOfTheirAuthor(t *testing.T) {
 		}
 	}
 }
+
+func TestSaveWithoutTheCatalogDoesNotShowThatAProjectWasOpen(t *testing.T) {
+	for _, isCreatedPrivate := range []bool{true, false} {
+		m := newTestMesh(t, testChunkSize)
+		wiped, other := m.admitDevice(m.founder, "wiped", "ann", false), m.admitDevice(m.founder, "laptop", "mia", false)
+		if isCreatedPrivate {
+			m.createPrivateProject()
+		}
+		m.signBody(wiped, m.newEmptyCatalog(wiped).BuildUnsyncedSubscriptions([]string{modelProject}, ModeKeep, m.getTime())[0])
+		change, err := m.newSyncedCatalog(m.founder).BuildPrivacy(modelProject, true, m.getTime())
+		testutil.RequireNoError(t, err)
+		m.signBody(m.founder, change.Body)
+		view, id := m.newSyncedCatalog(m.founder), claim.ComputeProjectID(m.mesh.ID(), modelProject)
+		testutil.RequireEqual(t, true, view.IsPrivate(id))
+		testutil.RequireEqual(t, !isCreatedPrivate, view.WasCreatedOpen(id))
+		testutil.RequireEqual(t, !isCreatedPrivate, view.IsValidAuthor(other.Device, id))
+		testutil.RequireEqual(t, true, m.newSyncedCatalog(wiped).WasCreatedOpen(id)) // Its save is in the open scope.
+	}
+}

@@ -20,6 +20,8 @@ const (
 	keyKeepAll   claim.Key = "keep_all"
 	// keySubscribeIfExists has the value of keySubscribe, but does not create the project.
 	keySubscribeIfExists claim.Key = "subscribe_if_exists"
+	// keySubscribeUnsynced creates the project, but its author cannot know whether that is open.
+	keySubscribeUnsynced claim.Key = "subscribe_unsynced"
 	keyAccess            claim.Key = "access"
 	// These are also the only operations of their claims.
 	keyHost         claim.Key = "host"

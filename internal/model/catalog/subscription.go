@@ -42,7 +42,9 @@ type project struct {
 	// exists is false while all subscriptions are provisional.
 	exists        bool
 	subscriptions map[*device]subscription
-	settings      accessSettings
+	// wasTakenForOpen is set if this device has used the project without knowing whether it is private.
+	wasTakenForOpen bool
+	settings        accessSettings
 	// access is the result of settings, unless needsEvaluation is set.
 	access          accessTable
 	needsEvaluation bool
@@ -52,7 +54,7 @@ type project struct {
 type subscription struct {
 	timestamp int64
 	mode      Mode
-	// hasCreated is set if any subscription of the device, current or not, would create the project.
+	// hasCreated is set if any subscription of the device, current or not, states that the project is open.
 	hasCreated bool
 }
 
@@ -101,7 +103,7 @@ func (c *Catalog) applySubscriptions(signed *claim.Claim) {
 		switch operation.Key {
 		case keyKeepAll:
 			isCurrent = c.setKeepAll(author, signed.Timestamp)
-		case keySubscribe, keySubscribeIfExists:
+		case keySubscribe, keySubscribeIfExists, keySubscribeUnsynced:
 			projectID, isCurrent, isCreated = c.setSubscription(author, signed.Timestamp, operation)
 		case keyAccess:
 			c.applyAccessSetting(signed, operation)
@@ -133,7 +135,7 @@ func (c *Catalog) setSubscription(author *device, timestamp int64, operation cla
 		return id, false, false
 	}
 	id, entry := c.ensureProject(name)
-	if !entry.exists && operation.Key == keySubscribe {
+	if !entry.exists && operation.Key != keySubscribeIfExists {
 		entry.exists, isCreated = true, true
 	}
 	previous, isSet := entry.subscriptions[author]
@@ -141,6 +143,7 @@ func (c *Catalog) setSubscription(author *device, timestamp int64, operation cla
 	if isCurrent = !isSet || updated.isAfter(previous); !isCurrent {
 		updated = previous
 	}
+	entry.wasTakenForOpen = entry.wasTakenForOpen || (author == c.self && operation.Key == keySubscribeUnsynced)
 	updated.hasCreated = previous.hasCreated || operation.Key == keySubscribe
 	entry.subscriptions[author] = updated
 	return id, isCurrent, isCreated

@@ -12,12 +12,29 @@ func (c *Catalog) BuildSubscriptions(names []string, mode Mode, now time.Time) [
 	return c.packOperations(c.encodeOwnSubscriptions(names, mode), now)
 }
 
-// encodeOwnSubscriptions does not state that a project was open if it is known to have been private.
+// BuildUnsyncedSubscriptions is BuildSubscriptions for a device whose catalog is catching up, and may lack a project's privacy.
+func (c *Catalog) BuildUnsyncedSubscriptions(names []string, mode Mode, now time.Time) []claim.Body {
+	operations := c.encodeOwnSubscriptions(names, mode)
+	for index, name := range names {
+		if known, isKnown := c.GetProject(claim.ComputeProjectID(c.meshID, name)); !isKnown || known.IsProvisional {
+			operations[index].Key = keySubscribeUnsynced
+		}
+	}
+	return c.packOperations(operations, now)
+}
+
+// encodeOwnSubscriptions states that an existing project is open only if its creation does.
 func (c *Catalog) encodeOwnSubscriptions(names []string, mode Mode) []claim.Operation {
 	operations := encodeSubscriptions(names, mode)
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	for index, name := range names {
-		if c.WasEverPrivate(claim.ComputeProjectID(c.meshID, name)) {
+		switch entry := c.findProject(name); {
+		case entry == nil || !entry.exists:
+		case entry.access.wasPrivate:
 			operations[index].Key = keySubscribeIfExists
+		case !entry.hasOpenCreation():
+			operations[index].Key = keySubscribeUnsynced
 		}
 	}
 	return operations

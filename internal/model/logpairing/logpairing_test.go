@@ -183,6 +183,21 @@ func TestInferredImageIsWhatARestoreBringsBack(t *testing.T) {
 	restoreImage()
 }
 
+func TestInferredImageIsWhatARevertBringsBack(t *testing.T) {
+	t.Parallel()
+	servers := apitest.StartMesh(t, 2)
+	putPair(t, servers[0])
+	server := upgradePeer(t, servers[0])
+	server.SyncProjects()
+	servers[1].SyncProjects()
+	servers[1].WriteFile(databasePath, "edit")
+	server.SyncProjects()
+	summary, err := server.RevertDevice(t.Context(), apitype.RevertRequest{Device: "peer1", Since: "1900-01-01"})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 1, summary.ChangedCount)
+	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, server, databasePath))
+}
+
 func TestFollowerLinksADatabaseOnceItCanFetchIt(t *testing.T) {
 	t.Parallel()
 	keeper, follower := apitest.StartKeeperAndFollower(t)

@@ -161,8 +161,8 @@ func (r *reversion) computeChange(id registerID) registerChange {
 			change.repeated = append(change.repeated, head)
 		}
 	}
-	if id.key == claim.KeyContent && len(change.repeated) > 1 {
-		// The inputs of a merge come back as that merge.
+	if id.key == claim.KeyContent && len(change.repeated) > 0 {
+		// The inputs of a merge come back as that merge. The link of a database to its log has one input.
 		records := slices.DeleteFunc(slices.Clone(r.view.ListHeads(id.permanode, claim.KeyMerge)), func(record fold.Head) bool { return r.isCovered(&record) })
 		change.repeated = fold.ApplyMerges(change.repeated, records)
 	}
