@@ -97,10 +97,11 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		return p, false, nil
 	}
 	listing := p.newPurgeListing()
+	p.forwarding = forwarding.NewClient(p.getForwardingOptions())
 	p.namespace = namespace.New(namespace.Options{
 		Self: p.DeviceID(), Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
 		DescribeDevice: p.formatMemberDevice, CheckWriteAccess: p.catalog.CheckWriteAccess,
-		Forwarder: forwarding.NewClient(p.getForwardingOptions()),
+		Forwarder: p.forwarding,
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
 		ListProjects: func() (ids []claim.ProjectID) {
 			for _, project := range p.catalog.ListProjects() {

@@ -30,6 +30,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/replica"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
+	"github.com/permanode-mesh/pmesh/internal/network/forwarding"
 	"github.com/permanode-mesh/pmesh/internal/network/locking"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
@@ -64,6 +65,7 @@ type Peer struct {
 	namespace    *namespace.Namespace
 	massEdits    *massedit.Detector
 	locking      *locking.Service
+	forwarding   *forwarding.Client
 	copies       *copies.Service
 	fetchPlanner *retention.FetchPlanner
 	retention    *retention.Service

@@ -60,6 +60,9 @@ func (s *Server) getContent(call *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.peer.Forwarding().RequireClaim(call.ctx, request.Project, request.claim); err != nil {
+		return err
+	}
 	if err := s.peer.Purges().CheckReadable(request.Project, request.claim, request.Root); err != nil {
 		return err
 	}

@@ -77,6 +77,9 @@ func (s *Server) getEntry(call *call) (apitype.Entry, error) {
 	}
 	describe := s.describeEntry
 	page, answeredBy, err := readWithForwarding(s, call, deadline, func(ctx context.Context, target location) (namespace.Page, error) {
+		if !deadline.IsZero() { // The caller waits for the project itself.
+			ctx = call.ctx
+		}
 		describe = s.newLocalDescriber(target.project.ID)
 		return s.bundles.ListEntries(ctx, target.project.ID, target.path, options)
 	})

@@ -103,7 +103,10 @@ func (d *download) getEntry(ctx context.Context, api *client.Client, remotePath,
 		// The path is that of a directory or a bundle.
 		return d.getTree(ctx, api, remotePath, localPath)
 	}
-	entry, err := api.GetEntry(ctx, remotePath, client.ListOptions{Limit: 1, Wait: d.options.Wait})
+	entry, err := statEntry(ctx, api, remotePath) // Another subscriber may answer only a lookup that does not wait.
+	if errors.Is(err, apitype.CodeCatchingUp) && d.options.Wait > 0 {
+		entry, err = api.GetEntry(ctx, remotePath, client.ListOptions{Limit: 1, Wait: d.options.Wait})
+	}
 	if err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func isPlainFile(entry apitype.Entry) bool {
 
 // findSavedFile returns the entry at u.remotePath if put --evict skips the regular file u.localPath, which has size bytes.
 func (u *upload) findSavedFile(ctx context.Context, size int64) (entry apitype.Entry, isSkipped bool, err error) {
-	if entry, err = statEntry(ctx, u.api, u.remotePath); err != nil || !isPlainFile(entry) || entry.Size != size {
+	if entry, err = statEntry(ctx, u.api, u.remotePath); err != nil || !isPlainFile(entry) || entry.Size != size || entry.AnsweredBy != "" {
 		return entry, false, nil //nolint:nilerr // The write reports it.
 	}
 	named := entry

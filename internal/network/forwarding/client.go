@@ -190,12 +190,11 @@ func (c *Client) prepareAttempt(project claim.ProjectID, lookup namespace.Lookup
 
 // listCandidates returns the neighbors that may write to the project: the last source, and then those that are likely
 // to be on and up to date.
-func (a *attempt) listCandidates(last source) (devices []claim.DeviceID) {
-	project := a.request.Project
-	neighbors, ranks := a.options.Engine.ListNeighbors(project), map[claim.DeviceID]int{}
-	for _, subscriber := range a.options.Catalog.ListSubscribers(project) {
+func (c *Client) listCandidates(project claim.ProjectID, last source) (devices []claim.DeviceID) {
+	neighbors, ranks := c.options.Engine.ListNeighbors(project), map[claim.DeviceID]int{}
+	for _, subscriber := range c.options.Catalog.ListSubscribers(project) {
 		device := subscriber.Device
-		if !slices.Contains(neighbors, device) || a.options.Catalog.GetRole(device, project) != catalog.RoleWrite {
+		if !slices.Contains(neighbors, device) || c.options.Catalog.GetRole(device, project) != catalog.RoleWrite {
 			continue
 		}
 		switch devices = append(devices, device); {
@@ -216,7 +215,7 @@ func (a *attempt) listCandidates(last source) (devices []claim.DeviceID) {
 // askSubscribers returns the first answer. It asks the next candidate after each failure and each hedgeDelay.
 func (a *attempt) askSubscribers(ctx context.Context) answer {
 	last := a.getLastSource()
-	candidates := a.listCandidates(last)
+	candidates := a.listCandidates(a.request.Project, last)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -253,7 +252,7 @@ func (a *attempt) askSubscriber(ctx context.Context, device claim.DeviceID, last
 	request.Required = slices.Concat(request.Required, a.support[min(last.knownCount, len(a.support)):])
 	encoded, err := encodeMessage(&a.coder, request)
 	if err == nil {
-		encoded, err = a.callSubscriber(ctx, device, lookupService, encoded)
+		encoded, err = a.callSubscriber(ctx, device, request.Project, lookupService, encoded)
 	}
 	if err == nil {
 		response, err = decodeMessage[lookupResponse](&a.coder, encoded)
@@ -264,11 +263,11 @@ func (a *attempt) askSubscriber(ctx context.Context, device claim.DeviceID, last
 	return response, err
 }
 
-func (a *attempt) callSubscriber(ctx context.Context, device claim.DeviceID, service string, request []byte) ([]byte, error) {
-	if err := a.options.CheckAccess(device, a.request.Project); err != nil {
+func (c *Client) callSubscriber(ctx context.Context, device claim.DeviceID, project claim.ProjectID, service string, request []byte) ([]byte, error) {
+	if err := c.options.CheckAccess(device, project); err != nil {
 		return nil, err
 	}
-	return a.options.Transport.Call(ctx, device, service, request)
+	return c.options.Transport.Call(ctx, device, service, request)
 }
 
 // selectSupport returns the claims to store before result is returned. A file needs all of its support, for its content
@@ -296,16 +295,38 @@ func (a *attempt) selectSupport(result answer) (refs []blob.Ref, err error) {
 }
 
 func (a *attempt) storeSupport(ctx context.Context, result answer) error {
-	project := a.request.Project
 	refs, err := a.selectSupport(result)
 	if err != nil || len(refs) == 0 {
 		return err
 	}
+	return a.fetchClaims(ctx, result.device, a.request.Project, refs)
+}
+
+// RequireClaim stores a claim that a forwarded listing has named ahead of the catch-up. It fails with errcode.CatchingUp
+// if no subscriber supplies it, and does nothing for a project that has caught up.
+func (c *Client) RequireClaim(ctx context.Context, project claim.ProjectID, ref blob.Ref) error {
+	if !c.MayForward(project) {
+		return nil
+	}
+	if _, isStored, err := c.options.Store.ForProject(project).Stat(ref); isStored || err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	for _, device := range c.listCandidates(project, c.getLastSource()) {
+		if c.fetchClaims(ctx, device, project, []blob.Ref{ref}) == nil {
+			return nil
+		}
+	}
+	return errcode.CatchingUp.Errorf("claim %s has not arrived, and this device is still catching up with the project", ref)
+}
+
+func (c *Client) fetchClaims(ctx context.Context, device claim.DeviceID, project claim.ProjectID, refs []blob.Ref) error {
 	request := project[:]
 	for _, ref := range refs {
 		request = append(request, ref[:]...)
 	}
-	response, err := a.callSubscriber(ctx, result.device, claimService, request)
+	response, err := c.callSubscriber(ctx, device, project, claimService, request)
 	if err != nil {
 		return err
 	}
@@ -313,8 +334,8 @@ func (a *attempt) storeSupport(ctx context.Context, result answer) error {
 	for decoder := codec.NewDecoder(response); decoder.Len() > 0 && len(claims) < len(refs); {
 		claims = append(claims, decoder.ReadBytes())
 	}
-	if err := a.options.Engine.ReceiveClaims(project, result.device, claims); err != nil {
+	if err := c.options.Engine.ReceiveClaims(project, device, claims); err != nil {
 		return err
 	}
-	return waitForClaims(ctx, a.options, project, refs, attemptTimeout)
+	return waitForClaims(ctx, c.options, project, refs, attemptTimeout)
 }

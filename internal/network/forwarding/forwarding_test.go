@@ -165,6 +165,24 @@ func TestPagesOfAForwardedListingCoverTheDirectory(t *testing.T) {
 	})
 }
 
+func TestClaimOfAListedFileIsFetchedOnDemand(t *testing.T) {
+	runFixture(t, func(f fixture) {
+		f.importFiles("frames")
+		f.subscribe()
+		ctx, _ := namespace.AllowForwarding(f.Context())
+		page, err := f.reader.Namespace.ListEntries(ctx, f.project, "frames", namespace.ListOptions{Limit: 1})
+		testutil.RequireNoError(f, err)
+		listed := page.Entries[0]
+		_, err = f.reader.Replica.ReadClaim(listed.Claim)
+		testutil.RequireErrorIs(f, errcode.NotFound, err)
+
+		testutil.RequireNoError(f, f.reader.Forwarding.RequireClaim(f.Context(), f.project, listed.Claim))
+		_, err = f.reader.Replica.ReadClaim(listed.Claim)
+		testutil.RequireNoError(f, err)
+		testutil.RequireErrorIs(f, errcode.CatchingUp, f.reader.Forwarding.RequireClaim(f.Context(), f.project, listed.Permanode))
+	})
+}
+
 func TestAnswerStaysWhenItsSubscriberVanishes(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {

@@ -41,15 +41,16 @@ type Node struct {
 	// CheckAccess, if set, replaces that of the catalog from the next Start.
 	CheckAccess catalog.AccessCheck
 
-	Bus       *event.Bus
-	Catalog   *catalog.Catalog
-	CatchUp   *catchup.Tracker
-	Store     *store.Store
-	Sets      *reconcile.Sets
-	Content   *completeness.Tracker
-	Replica   *replica.Replica
-	Engine    *replication.Engine
-	Namespace *namespace.Namespace
+	Bus        *event.Bus
+	Catalog    *catalog.Catalog
+	CatchUp    *catchup.Tracker
+	Store      *store.Store
+	Sets       *reconcile.Sets
+	Content    *completeness.Tracker
+	Replica    *replica.Replica
+	Engine     *replication.Engine
+	Namespace  *namespace.Namespace
+	Forwarding *forwarding.Client
 
 	mesh                     *Mesh
 	credentials              catalog.Credentials
@@ -143,8 +144,9 @@ func (n *Node) Start() {
 		Self: n.ID, Catalog: n.Catalog, CatchUp: n.CatchUp, Engine: n.Engine, Fold: registers, Replica: n.Replica, Store: n.Store,
 		Transport: network{n}, Logger: logger, CheckAccess: checkAccess,
 	}
+	n.Forwarding = forwarding.NewClient(forwardingOptions)
 	n.Namespace = namespace.New(namespace.Options{
-		Forwarder:      forwarding.NewClient(forwardingOptions),
+		Forwarder:      n.Forwarding,
 		DescribeDevice: claim.DeviceID.String,
 		Fold:           registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Retention: planner, Now: time.Now,
 	})

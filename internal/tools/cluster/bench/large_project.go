@@ -95,7 +95,10 @@ func (p *largeProject) followAndRead(ctx context.Context) error {
 	if _, err := p.follower.Client().Subscribe(ctx, apitype.SubscriptionRequest{Projects: []string{largeProjectName}, Mode: apitype.ModeFollow}); err != nil {
 		return err
 	}
-	listing, err := p.follower.Client().GetEntry(ctx, largeProjectName+"/deleted", client.ListOptions{Wait: time.Hour})
+	listing, err := p.follower.Client().GetEntry(ctx, largeProjectName+"/deleted", client.ListOptions{})
+	if errors.Is(err, apitype.CodeCatchingUp) {
+		listing, err = p.follower.Client().GetEntry(ctx, largeProjectName+"/deleted", client.ListOptions{Wait: time.Hour})
+	}
 	if expected := (p.fileCount-1)/filesPerSubdirectory - p.fileCount*3/10/filesPerSubdirectory + 1; err != nil || len(listing.Entries) != min(expected, 1000) {
 		return errors.Join(err, fmt.Errorf("the first listing has %d entries, expected %d", len(listing.Entries), expected))
 	}
