@@ -80,7 +80,7 @@ unmeasured part.
 One run without the dials to parents had 2.61 bytes and 29.2 s of CPU time, against 3.58 and 31.1 s with them, and 2.03 and 24.8 s on `8402b36`. So the tree's links explain about 60% of the added bytes and a third
 of the added time. The rest is unexplained; the two flows and their shorter pauses are the first suspects.
 
-Next, Select should say whether a ring or only the tree needs a channel, and the latter should carry only the claims whose content is pushed.
+[A later entry](thousand-peer-regression.md) has the causes and the fixes.
 
 ## What stands in the way
 

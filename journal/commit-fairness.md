@@ -50,11 +50,4 @@ Memory has little room because Pebble's cache and memtables take 216 MB of the s
 
 - **The p99 of 100 ms is missed.** An edit waits for one claim of 2,048 operations, which takes 30 to 100 ms, on the author and again on the follower. An overwrite or a delete reads one node row for each
   file, by a random key, at about 30 µs. Smaller claims would trade it for more fsyncs in imports. Folding a large claim outside the commit loop would end it, but the pack's cursor is in the same batch.
-- **A new follower's first listing still waits for the whole catch-up.** Forwarding was not built.
-
-## Notes for forwarded listings
-
-Fetching only the claims that a directory rests on, and answering from the local fold, looks attractive: values cannot move back, and the device sees its own writes. It fails on two counts. A head without the claims between it and
-an older stored head shows a false conflict. And a deleted subdirectory stays listed while the creation of any descendant has arrived and its delete has not, which the running catch-up causes all the time. So the
-remote's answer has to be served. The hard part is then absence: the claim that moved a file out does not name the directory, so the answer cannot carry it, and a catch-up that ends through a lagging subscriber would list the file again.
-Recording the forwarder's claim-set fingerprint as a missing claim would close that, at the price of a gap if the forwarder never returns.
+- **A new follower's first listing** waited for the whole catch-up, until its lookups were [forwarded](forwarded-answers.md).

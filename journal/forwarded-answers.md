@@ -39,6 +39,11 @@ The first column is from a busier machine, so only its first row compares. A fil
 
 The workload `new-subscribers` had no violation with 13 peers and seeds 1 to 7, in 1,700 forwarded answers. Its first form let one follower drop and follow again, and gave two forwarded answers in a run: under partitions most drops are refused after 5 s.
 
+## What the first form broke
+
+Programs had used a listing as a barrier, so one with the option `wait` still waits for the project. The mount reads by the claim of a listed entry, and got `not_found` where that was a large one which had not arrived. Such a read now fetches the claim.
+Both were found by reading the callers, not by a test.
+
 ## Not built
 
 `get` of a directory, `find` and histories still wait. Each needs the claims of all its files, which is the catch-up itself.
