@@ -2,7 +2,7 @@
 
 import { commitChange, createButton, explainErrors } from '../actions.js';
 import { buildUrl, getJson, sendJson } from '../api.js';
-import { renderEmptyState } from '../components.js';
+import { renderEmptyState, renderNotice } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, formatFiles, getBaseName, getParentPath } from '../format.js';
 import { createRegion } from '../region.js';
@@ -13,6 +13,7 @@ import { isGridChosen, renderGrid } from './grid.js';
 import { Selection } from './selection.js';
 
 const pageSize = 100;
+const forwardingNotice = 'This device is still catching up, so this list comes from another device.';
 // The peer sorts the whole directory for each page, so a large one is read again only after a change, or at this age.
 const maxPageAgeMs = 10_000;
 
@@ -87,7 +88,7 @@ export function createListing(path, deleted) {
     // The route names the page that was found, so that it stays when the details close.
     const actualPage = String(cached.listing.offset / pageSize + 1);
     if (actualPage !== (page ?? '1')) history.replaceState(history.state, '', formatChangedRoute({ page: actualPage }));
-    return { ...cached.listing, order, isGrid: !deleted && isGridChosen() };
+    return { ...cached.listing, order, isGrid: !deleted && isGridChosen(), isForwarded: findProject(path)?.state === 'catching_up' };
   };
   const renderPage = (listing) => {
     if (listing.isGrid && listing.entries.length > 0) {
@@ -106,6 +107,6 @@ export function createListing(path, deleted) {
     if (key !== shownKey) restoreScrollPosition(container);
     shownKey = key;
   };
-  const region = createRegion({ load: loadPage, render: renderPage, onRender: updateScrollPosition, followsRoute: true });
+  const region = createRegion({ load: loadPage, render: (listing) => [listing.isForwarded && renderNotice('info', forwardingNotice), renderPage(listing)], onRender: updateScrollPosition, followsRoute: true });
   return [region, selection?.toolbar];
 }
