@@ -60,6 +60,33 @@ func (e *driveEditor) startMount(ctx context.Context) error {
 	return nil
 }
 
+// acceptInterruptedFiles does what the status asks for the files whose close a mount has not passed on before its end.
+func (e *driveEditor) acceptInterruptedFiles(ctx context.Context) error {
+	if err := e.startMount(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, documentReadTimeout)
+	defer cancel()
+	status, err := e.peer.Client().GetStatus(ctx)
+	for _, warning := range status.Warnings {
+		var remotePath string
+		if _, scanErr := fmt.Sscanf(warning, "%q was open for writing", &remotePath); scanErr != nil {
+			continue
+		}
+		file, openErr := os.OpenFile(filepath.Join(e.getMountPoint(), remotePath), os.O_WRONLY, 0)
+		err = errors.Join(err, openErr, file.Close())
+	}
+	return err
+}
+
+func (e *driveEditor) runFinalRound(ctx context.Context, round int) {
+	const attemptCount = 3
+	if round < attemptCount {
+		_ = e.acceptInterruptedFiles(ctx) // The checker judges a save that stays unpublished.
+		e.stopMount(os.Interrupt)
+	}
+}
+
 func (e *driveEditor) stopMount(signal os.Signal) {
 	if e.process == nil {
 		return
@@ -72,7 +99,8 @@ func (e *driveEditor) stopMount(signal os.Signal) {
 
 // editRow saves in place or, for a plain file, sometimes by a rename. It skips a document that it cannot read.
 func (e *driveEditor) editRow(ctx context.Context, name string, rowIndex int, random *rand.Rand) {
-	if e.startMount(ctx) != nil {
+	if e.process == nil && e.acceptInterruptedFiles(ctx) != nil {
+		e.stopMount(os.Interrupt)
 		return
 	}
 	root, parts := filepath.Join(e.getMountPoint(), e.project), listParts(name)

@@ -74,7 +74,7 @@ func (m *mixedMember) setUpRole(ctx context.Context, recoveryKey string) (err er
 	}
 	if (m.roleIndex == evictingKeeperIndex || m.roleIndex == apiFollowerIndex) && canMount() {
 		m.drive = &driveEditor{actor: m.actor}
-		m.endLoad = func() { m.drive.stopMount(os.Interrupt) }
+		m.endLoad, m.runFinalRound = func() { m.drive.stopMount(os.Interrupt) }, m.drive.runFinalRound
 		if err := m.drive.startMount(ctx); err != nil {
 			return err
 		}
@@ -159,7 +159,7 @@ func (m *mixedMember) editDocument(ctx context.Context, name string, mayCreate b
 	switch m.editCounts[name]++; {
 	case m.editCounts[name] > maxRoundCount:
 	case m.drive != nil && m.editCounts[name]%3 != 0:
-		m.drive.editRow(ctx, name, rowIndex, m.newRandom(rowIndex))
+		m.drive.editRow(ctx, name, rowIndex, m.newRandom(-1-m.nameCount))
 	case m.folder.root != "":
 		m.folder.editRow(ctx, name, rowIndex, mayCreate)
 	case !isBundle(name): // A write to a member through the API applies to a version that the client has not read.
