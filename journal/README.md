@@ -112,6 +112,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Folder sync: rounds and fsyncs](folder-speed.md)
 - [Mount: immutable inodes, read-ahead and range fetches](mount.md)
 - [The writable drive](writable-drive.md)
+- [The drive on macOS and Windows](drive-adapters.md)
+- [Drive speed: first frames, footage and small files](drive-speed.md)
 - [Offload: what "safe to erase" has to prove](offload.md)
 - [The web page's updates, uploads and figures](web-page.md)
 - [How a browser authenticates](web-credentials.md)

@@ -71,6 +71,4 @@ frames of 2.4 MB. Three alternating rounds at a load of 130 to 1,400, so the tim
 | Seek, median of 6, s | 0.40, 0.51, 0.55 | 0.30, 0.26, 0.79 | 0.46, 0.30, 0.42 | 0.6 |
 | Sequence, frames a second | 25.4, 25.8, 26.0 | Not run | 8.6, 10.2, 12.0 | 29, at 2 MB |
 
-The first frame misses its goal. In one trace, the first read took 0.76 s, the index at the clip's end 0.26 s and the frame 0.16 s.
-The first read waits in turn for each level of the tree and for a whole chunk on a new connection; its parts were not timed. Next,
-fetch the first and the last chunk together at `open`, and send the nodes of a range in one reply.
+[Drive speed](drive-speed.md) has what then shortened the first frame.

@@ -15,13 +15,13 @@ file's history through the ways in which programs save.
 | In the peer, one HTTP request for each operation | Rejected on paper. The peer would not learn that a mount has died with open writers. |
 | In the peer, `net/rpc` on one upgraded connection | Chosen. The connection's end marks open files as interrupted. Requests can be repeated, so a mount outlasts a restart of the peer. |
 
-The package `drive` imports nothing of FUSE. An adapter translates calls and error numbers, and reads unchanged files through
+The package `drive` imports nothing of FUSE. The [adapters](drive-adapters.md) translate calls and error numbers, and read unchanged files through
 the read-only mount's blocks and read-ahead.
 
 ## The overlay
 
 A *slot* gives a name to a local file, or hides a published entry. A file is a published source plus extents in a sparse data
-file. So a change of 4 KiB in a large clip fetches and copies nothing until it is published.
+file. So a change of 4 KiB in a large clip copies nothing until it is published.
 
 - The journal is a file of checksummed lines. Pebble was the first choice, but it buffers unsynced writes in the process, so
   a kill would lose a write that a program has seen succeed.
@@ -32,26 +32,48 @@ file. So a change of 4 KiB in a large clip fetches and copies nothing until it i
 - The kernel's writeback cache is off. With it, the kernel owns sizes and mtimes, and a close can precede the last write.
 - The drive sees every open, so it records the version that was loaded, where a folder has to infer it.
 
+## A journal that is older than the store
+
+A kill between a claim and its record, a power cut or a restored backup made the drive publish a save again, over later versions.
+
+| Option | Result |
+| --- | --- |
+| Look for an own version with equal content | Rejected on paper. A backup can have an earlier state than the one that was published, and `cp -p` repeats a value. |
+| One mark for each command, as folders have | Rejected on paper. A command can have several claims and refused changes, so the mark would cover files that were never saved. |
+| A random id for each run of changes of a slot, in the journal and in an operation beside the change | Chosen. A start finds the ids in this device's claims. The last id means that the slot is covered, and an earlier one gives its base. |
+
+A move first carried the ids of the file's changes. They stayed in the journal, so a start applied the move again and an old name came back.
+The model test found that only under the cgofuse adapter, whose timing differs. A move now has an id of its own.
+
+## A part of a file that is elsewhere
+
+A write to such a file was accepted at once, and the rest was fetched for its publication. A prune on the other devices could erase that first.
+
+| Option | Result |
+| --- | --- |
+| Announce the base in a claim, which a prune spares | Not built. It cannot cover a device that is offline from the write until the prune's delay ends. |
+| Wait for the rest in the first write | Chosen. The publication needed it anyway, and nothing is accepted that cannot be saved. |
+
+The cost is that stamping metadata into a large remote clip blocks the program for the download, and fails offline. Announcing could lift the wait while online.
+
+## A close that the kernel has not reported
+
+The kernel sends RELEASE after `close` has returned. `wait` and `unlock` now cover, for up to 2 s, each changed file that is open and has had no write since they began.
+That is a bound, not a proof. A request in FLUSH cannot tell the last close from a shell's first. A lease or a `statfs` on the own mount would be exact, but a process
+that is killed in a request to itself never ends. For the same reason a mount that is killed in that instant leaves the file as interrupted.
+
 ## Checks
 
 | Check | Result |
 | --- | --- |
 | `TestRandomOperationsMatchAPlainDirectory`, with restarts, remounts and pauses | 48 seeds pass; 4 run by default |
 | A simulated power cut at each change of the disk | Passes; 30 sampled states run by default |
-| `fsx` of xfstests, 3 seeds of 20,000 operations | No error |
 | `fio --verify`, with `psync` and `mmap` | No error; the other peer has equal files |
-| The 122 files of pjdfstest that need no other user, hard link, special file or `chown`, with their loops over such types removed | 547 pass and 23 fail: mode bits, atimes, link counts and one TODO of the suite |
-| The whole of pjdfstest, unchanged | Most failures follow from an unsupported call in a test's setup, so it says little |
+| `fsx`, pjdfstest, Blender and melt | See [the adapters](drive-adapters.md#checks) |
 | ffmpeg, rsync, git (`commit`, `gc`, `fsck`), sqlite3 in four journal modes | Work, and are tests |
+| The workload `mixed`, 10 peers for 40 s, of which two save documents and bundles through drives whose mounts are killed | MIXED |
 
-## Write times
-
-All runs had a load of 130 to 470, which outweighs most differences. An idle machine has not been measured.
-
-| | 10,000 files of 4 KiB from `tar` | The same in rclone's mount | `cp` of 512 MiB | Its publication | `put` |
-| --- | --- | --- | --- | --- | --- |
-| Writes encoded by gob | 45 s | 30 s | 3.4, 5.2 s | 2.9, 3.9 s | 1.2, 2.6 s |
-| Raw writes, one run | 54 s | 79 s | 1.4 s | Not timed | 0.7 s |
+Sending the data of a write unencoded took `cp` of 512 MiB from 3.4-5.2 s with gob to 1.4 s, on a loaded machine. [Drive speed](drive-speed.md) has the present times.
 
 ## What went wrong
 
@@ -61,9 +83,7 @@ All runs had a load of 130 to 470, which outweighs most differences. An idle mac
   waits for such a file, `evict` refuses it, and a backup gets its own copy.
 - A leftover temporary file created its directory again after each delete elsewhere.
 - `unlock` did not wait for the holder's last save, which then became the conflict copy.
-- `wait` returned before a large file was published: the file counted as open during its checksum. The kernel also sends
-  a release only after `close` has returned, and that gap remains. A request in FUSE's flush closed it, but was withdrawn: tests
-  serve their own mount, and a forked child of one hung in that request.
+- `wait` returned before a large file was published: the file counted as open during its checksum. 
 - A stale save with the very bytes of its base merged as no change, and was undone. It is now published without a base.
 - A stale save replaced a file that another device had deleted and created again. The loaded version is now kept for the name too.
 - A change of 9 bytes in a bundle larger than the disk made the publisher fill the disk. Such a change is now refused.
@@ -75,10 +95,6 @@ Most of these lie where the overlay meets another command. The model test has no
 ## Next steps
 
 1. Publish a partial change without fetching and chunking the whole base. Chunk from the last boundary before each extent until the boundaries agree again.
-2. Adapters for Windows and macOS. `--write` only compiles on macOS.
-3. Drives in the `mixed` workload, and prunes, purges and conflicts in the model test.
-4. The read-only mount still opens a stored log of another version of its database. It needs `CheckSidecar` through the API.
-5. Tie the overlay to the store's history. A peer directory that is restored from a backup publishes its pending files again,
-   and a kill between a claim and its record makes the next save conflict with that one.
-6. Announce the sources of unpublished files. A prune can erase, on all other devices, a base that this one has not fetched.
-7. Refuse a read-only member's writes in the call. `node.lockErr` is the hook.
+2. Run the adapters on macOS and Windows.
+3. Prunes, purges, conflicts and a full disk in the model test.
+4. Small files: see [where the time goes](drive-speed.md).

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unicode/utf16"
 
 	"github.com/winfsp/cgofuse/fuse"
 
@@ -20,6 +21,7 @@ import (
 )
 
 const (
+	// maxNameLength counts UTF-16 code units.
 	maxNameLength = 255
 	// noHandle is the handle of a request that has only a path.
 	noHandle = ^uint64(0)
@@ -108,7 +110,7 @@ func (s *fileSystem) Readdir(path string, fill func(name string, attributes *fus
 	fill(".", nil, 0)
 	fill("..", nil, 0)
 	for _, entry := range entries {
-		if len(entry.Name) <= maxNameLength && !fill(entry.Name, new(s.convertAttributes(entry)), 0) {
+		if len(utf16.Encode([]rune(entry.Name))) <= maxNameLength && !fill(entry.Name, new(s.convertAttributes(entry)), 0) {
 			break
 		}
 	}
