@@ -11,7 +11,7 @@ import (
 
 const (
 	// blockHeaderSize holds the kind (1 byte), the block's length (3), the message's id (4) and size (4), the sender's
-	// clock (5) and uplink delay (1), and an edit's remaining size (2) and slack (2).
+	// clock (5) and delay (1), and an edit's remaining size (2) and slack (2).
 	blockHeaderSize = 22
 	// The header's clock wraps after 3.5 years in units of blockClockUnit.
 	blockClockUnit, slackUnit = 100 * time.Microsecond, 10 * time.Millisecond
@@ -38,7 +38,7 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
 	clock := uint64(block.SendClock / blockClockUnit)
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(clock>>32)), uint32(clock))
-	buffer = append(buffer, byte(min(block.UplinkDelay.Milliseconds(), math.MaxUint8)))
+	buffer = append(buffer, byte(block.SenderDelay.Milliseconds()))
 	remainingSize := min((block.RemainingSize+remainingSizeUnit-1)/remainingSizeUnit, math.MaxUint16)
 	return appendSlack(binary.BigEndian.AppendUint16(buffer, uint16(remainingSize)), block.Slack)
 }
@@ -50,7 +50,7 @@ func decodeBlockHeader(data *[blockHeaderSize]byte) blockHeader {
 		Progress: uplink.Progress{
 			Size:          int(binary.BigEndian.Uint32(data[:]) & (1<<24 - 1)),
 			SendClock:     time.Duration(binary.BigEndian.Uint64(data[9:])&(1<<40-1)) * blockClockUnit,
-			UplinkDelay:   time.Duration(data[17]) * time.Millisecond,
+			SenderDelay:   time.Duration(data[17]) * time.Millisecond,
 			RemainingSize: int(binary.BigEndian.Uint16(data[18:])) * remainingSizeUnit,
 			Slack:         decodeSlack(data[20:]),
 		},

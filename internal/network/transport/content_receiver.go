@@ -193,7 +193,7 @@ func (l *Link) handleBlockAck(payload []byte) error {
 	// Bulk blocks on the link's own connection delay its edits, so they get no allowance for the send buffer.
 	if l.IsSlow() {
 		info := socket.ReadTCPInfo()
-		if ack.LossCount = info.LossCount; class == ClassEdit || socket != l.socket {
+		if ack.LossCount, ack.CongestionWindow = info.LossCount, info.CongestionWindow; class == ClassEdit || socket != l.socket {
 			ack.KernelRoundTrip = info.RoundTrip
 		}
 	}

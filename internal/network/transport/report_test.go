@@ -28,7 +28,7 @@ func TestReportsAndBlockHeadersSurviveEncoding(t *testing.T) {
 	decodedReport, err := decodeFloodedReport(flooded.encode())
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, flooded, decodedReport)
-	progress := uplink.Progress{Size: 3, SendClock: 1000 * time.Hour, UplinkDelay: 9 * millisecond, RemainingSize: 5 << 10, Slack: -20 * millisecond}
+	progress := uplink.Progress{Size: 3, SendClock: 1000 * time.Hour, SenderDelay: 9 * millisecond, RemainingSize: 5 << 10, Slack: -20 * millisecond}
 	block := uplink.Block{Kind: uplink.BlockData, Message: &uplink.Message{ID: 8, Data: make([]byte, 10)}, Data: make([]byte, 3), Progress: progress, IsAckDelayed: true}
 	expected := blockHeader{isAckDelayed: true, kind: uplink.BlockData, id: 8, messageSize: 10, Progress: progress}
 	status := uplink.DownlinkStatus{SourceCount: 2, Rate: 3 << 20, RecentRate: 1 << 20, IsFull: true, PauseDelay: 75 * millisecond}

@@ -11,6 +11,8 @@ type TCPInfo struct {
 	RoundTrip time.Duration
 	// LossCount is the number of retransmitted segments, less those that are known to have been needless.
 	LossCount int64
+	// CongestionWindow is in bytes.
+	CongestionWindow int64
 }
 
 // ReadTCPInfo returns the zero value for a relay circuit, after Close, and on systems other than Linux and macOS.

@@ -11,5 +11,7 @@ func readTCPInfo(descriptor int) TCPInfo {
 	if err != nil {
 		return TCPInfo{}
 	}
-	return TCPInfo{RoundTrip: time.Duration(info.Srtt) * time.Millisecond, LossCount: int64(info.Txretransmitpackets)}
+	return TCPInfo{
+		RoundTrip: time.Duration(info.Srtt) * time.Millisecond, LossCount: int64(info.Txretransmitpackets), CongestionWindow: int64(info.Snd_cwnd),
+	}
 }

@@ -11,5 +11,8 @@ func readTCPInfo(descriptor int) TCPInfo {
 	if err != nil {
 		return TCPInfo{}
 	}
-	return TCPInfo{RoundTrip: time.Duration(info.Rtt) * time.Microsecond, LossCount: int64(info.Total_retrans) - int64(info.Dsack_dups)}
+	return TCPInfo{
+		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, LossCount: int64(info.Total_retrans) - int64(info.Dsack_dups),
+		CongestionWindow: int64(info.Snd_cwnd) * int64(info.Snd_mss),
+	}
 }

@@ -15,9 +15,10 @@ type Ack struct {
 	// Clock is the receiver's monotonic time at the report, and HoldTime the time since the last block arrived.
 	Clock, HoldTime time.Duration
 	Downlink        DownlinkStatus
-	// The sender adds TCP's smoothed round trip and the number of segments that it has lost so far. Both are 0 if unknown.
-	KernelRoundTrip time.Duration
-	LossCount       int64
+	// The sender adds TCP's smoothed round trip, the number of segments that it has lost so far, and its congestion window
+	// in bytes. Each is 0 if unknown.
+	KernelRoundTrip             time.Duration
+	LossCount, CongestionWindow int64
 }
 
 // driftingMinimum is the least of one-way delays that include the offset of two clocks. It rises as fast as they can drift.
@@ -47,8 +48,8 @@ func (e *delayEstimator) measureQueueDelay(ack Ack, clock, elapsed time.Duration
 	return max(roundTrip-e.minRoundTrip-e.minReturnDelay.measureExcess(clock-ack.Clock, clock), 0)
 }
 
-// subtractUplinkDelay returns the part of a path's queueDelay that is surely beyond the sender's uplink. uplinkDelay is the
-// least of several samples and a round trip old, so the uplink may have twice as much.
-func subtractUplinkDelay(queueDelay, uplinkDelay time.Duration) time.Duration {
-	return max(queueDelay-2*uplinkDelay, 0)
+// subtractSenderDelay returns the part of a path's queueDelay that is surely beyond the sender's uplink. senderDelay is a
+// round trip old, and may have doubled since.
+func subtractSenderDelay(queueDelay, senderDelay time.Duration) time.Duration {
+	return max(queueDelay-2*senderDelay, 0)
 }

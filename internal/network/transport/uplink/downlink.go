@@ -131,7 +131,10 @@ func (s *Source) HandleBlock(class Class, progress Progress) (status DownlinkSta
 
 func (s *Source) recordDataLocked(class Class, progress Progress, queueDelay time.Duration, now time.Time) {
 	d := s.downlink
-	downlinkDelay := subtractUplinkDelay(queueDelay, progress.UplinkDelay)
+	downlinkDelay := subtractSenderDelay(queueDelay, progress.SenderDelay)
+	if progress.SenderDelay == MaxSenderDelay {
+		downlinkDelay = 0
+	}
 	d.household.recordBlock(progress.Size, now.Add(-queueDelay), now, downlinkDelay, now)
 	if s.blockTimes[class] = now; !s.isListed {
 		s.isListed, d.sources = true, append(d.sources, s)
@@ -143,7 +146,7 @@ func (s *Source) recordDataLocked(class Class, progress Progress, queueDelay tim
 		s.editDeadline = time.Time{}
 	}
 	d.pauseSourcesLocked(d.household.chargeEdit(progress, &s.prepaidSize, now), s, now)
-	d.pauseSourcesLocked(d.household.chargeDelay(downlinkDelay, now), s, now)
+	d.pauseSourcesLocked(d.household.chargeDelay(subtractSenderDelay(queueDelay, progress.SenderDelay), now), s, now)
 }
 
 // HandleReport takes the report of another device on the LAN.

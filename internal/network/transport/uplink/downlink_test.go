@@ -60,7 +60,7 @@ func TestQueueOfTheSendersUplinkDoesNotSaturateTheDownlink(t *testing.T) {
 		source := addRecordingSource(NewDownlink(func(Report) {}))
 		for index := range time.Duration(200) {
 			time.Sleep(5 * millisecond)
-			status := source.HandleBlock(ClassBulk, Progress{Size: 10_000, UplinkDelay: index * 5 * millisecond})
+			status := source.HandleBlock(ClassBulk, Progress{Size: 10_000, SenderDelay: min(index*5*millisecond, MaxSenderDelay)})
 			testutil.RequireIdentical(t, "IsSaturated", false, status.IsSaturated)
 		}
 	})
@@ -103,5 +103,30 @@ func TestSourceCountIncludesTheOtherDevicesOfTheHousehold(t *testing.T) {
 		testutil.RequireIdentical(t, "source count", 11, source.receiveBlocks(ClassBulk, 10_000, 0).SourceCount)
 		time.Sleep(usageLifetime)
 		testutil.RequireIdentical(t, "later source count", 1, source.receiveBlocks(ClassBulk, 10_000, 0).SourceCount)
+	})
+}
+
+func TestSlowStartOfAFastLinkDoesNotSaturateTheDownlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 40 * millisecond
+		queue, _ := NewScheduler(noLimiter{}, func(Report) {}).AddLink(Path{IsShared: true, RoundTrip: roundTrip}, func() {}, func() {})
+		source := addRecordingSource(NewDownlink(func(Report) {}))
+		queue.Enqueue(&Message{Data: testData[:5<<20], Priority: Priority{Class: ClassEdit, Size: 5 << 20}})
+		var unsent []Block
+		var blockCount int64
+		for congestionWindow := 24 << 10; congestionWindow < 1<<20; congestionWindow *= 2 {
+			unsent = append(unsent, queue.TakeBlocks()...)
+			time.Sleep(roundTrip / 2)
+			ack := Ack{KernelRoundTrip: roundTrip, CongestionWindow: int64(2 * congestionWindow)}
+			for size := 0; size < congestionWindow && len(unsent) > 0; unsent = unsent[1:] {
+				ack.Downlink = source.HandleBlock(ClassEdit, unsent[0].Progress)
+				size, blockCount = size+unsent[0].Size, blockCount+1
+			}
+			testutil.RequireIdentical(t, "IsSaturated", false, ack.Downlink.IsSaturated)
+			ack.BlockCount, ack.Clock = blockCount, time.Since(source.downlink.epoch)
+			time.Sleep(roundTrip / 2)
+			testutil.RequireNoError(t, queue.HandleAck(ack))
+		}
+		queue.Close()
 	})
 }

@@ -20,6 +20,9 @@ const (
 // ranks like a new one that is smaller by this much.
 const ageingRate = 512 << 10
 
+// MaxSenderDelay is the Progress.SenderDelay of a block whose delay says nothing about the receiver's downlink.
+const MaxSenderDelay = 255 * time.Millisecond
+
 // MaxSlack bounds the magnitude of Progress.Slack.
 const MaxSlack = 5 * time.Minute
 
@@ -126,8 +129,8 @@ type Progress struct {
 	Size int
 	// SendClock is the sender's monotonic time at the release.
 	SendClock time.Duration
-	// UplinkDelay is that of the queue on the sender's uplink, or 0 if the sender cannot tell it from other queues.
-	UplinkDelay time.Duration
+	// SenderDelay estimates the wait in the sender's socket and on its uplink. It is at most MaxSenderDelay.
+	SenderDelay time.Duration
 	// For ClassEdit, RemainingSize is the number of bytes of the transfer that follow. Slack is the time from the release
 	// to the transfer's deadline, so the edit with the least Slack ranks first.
 	RemainingSize int

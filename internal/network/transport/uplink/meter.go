@@ -7,8 +7,9 @@ import (
 
 const (
 	// A measurement lasts from minMeterSpan, over which a shaper's burst matters little, to maxMeterSpan. It restarts
-	// when the link has been idle for meterIdleGap.
+	// when the link has been idle for meterIdleGap. A second one restarts after maxShortSpan.
 	minMeterSpan, maxMeterSpan = 80 * time.Millisecond, 3 * time.Second
+	maxShortSpan               = 2 * minMeterSpan
 	meterIdleGap               = 20 * time.Millisecond
 	// The highest rate is kept for one to two meterEpochDuration of use.
 	meterEpochDuration = 2 * time.Minute
@@ -36,8 +37,8 @@ type rateMeter struct {
 	// announcedRate is the rate of the device's profile, or 0. All rates are in bytes per second.
 	announcedRate float64
 
-	spanStart, spanEnd time.Time
-	spanBytes          int
+	// The short span follows a rising rate, and the long one is exact behind a queue.
+	shortSpan, longSpan meterSpan
 
 	epochStart                      time.Time
 	epochMaxRate, previousEpochRate float64
@@ -48,25 +49,34 @@ type rateMeter struct {
 	recentTime time.Time
 }
 
+// meterSpan is one measurement.
+type meterSpan struct {
+	start, end time.Time
+	size       int
+}
+
+// addBytes returns the rate so far. The other parameters are those of rateMeter.addBytes.
+func (s *meterSpan) addBytes(size int, startTime, endTime time.Time, maxDuration time.Duration) float64 {
+	switch {
+	case startTime.Before(s.start):
+	case startTime.Sub(s.end) > meterIdleGap || startTime.Sub(s.start) > maxDuration:
+		// The first bytes do not count, because their own time on the link may be part of the empty path's delay.
+		*s = meterSpan{start: startTime, end: endTime}
+	default:
+		s.end, s.size = getLaterTime(s.end, endTime), s.size+size
+	}
+	return float64(s.size) / max(s.end.Sub(s.start), minMeterSpan).Seconds()
+}
+
 // addBytes takes size bytes that cannot have reached the link before startTime, and had passed it at endTime. The last
 // of them waited for queueDelay in the queue of this link.
 func (m *rateMeter) addBytes(size int, startTime, endTime time.Time, queueDelay time.Duration) {
-	if startTime.Before(m.spanStart) {
-		return
-	}
-	if startTime.Sub(m.spanEnd) > meterIdleGap || startTime.Sub(m.spanStart) > maxMeterSpan {
-		// The first bytes do not count, because their own time on the link may be part of the empty path's delay.
-		m.spanStart, m.spanEnd, m.spanBytes = startTime, endTime, 0
-		return
-	}
-	m.spanEnd, m.spanBytes = getLaterTime(m.spanEnd, endTime), m.spanBytes+size
 	if startTime.Sub(m.epochStart) > meterEpochDuration {
 		m.epochStart, m.previousEpochRate, m.epochMaxRate = startTime, m.epochMaxRate, 0
 	}
-	span := m.spanEnd.Sub(m.spanStart)
-	rate := float64(m.spanBytes) / max(span, minMeterSpan).Seconds()
-	m.epochMaxRate = max(m.epochMaxRate, rate)
-	isLong := span >= minMeterSpan && m.spanBytes >= minSaturationSize
+	rate := m.longSpan.addBytes(size, startTime, endTime, maxMeterSpan)
+	m.epochMaxRate = max(m.epochMaxRate, rate, m.shortSpan.addBytes(size, startTime, endTime, maxShortSpan))
+	isLong := m.longSpan.end.Sub(m.longSpan.start) >= minMeterSpan && m.longSpan.size >= minSaturationSize
 	if isLong && queueDelay >= minSaturationDelay && rate >= minSaturationShare*m.getRate() {
 		m.saturatedRate = m.getRate()
 	}

@@ -115,10 +115,12 @@ type Queue struct {
 	// hasControlTail is set while no block has followed a control message.
 	hasControlTail bool
 	// lossCount is TCP's total of lost segments, which last rose at lossTime.
-	lossCount   int64
-	lossTime    time.Time
-	sourceCount int
-	delays      delayEstimator
+	lossCount int64
+	lossTime  time.Time
+	// congestionWindow is TCP's at the last acknowledgment, or 0 if unknown.
+	congestionWindow int64
+	sourceCount      int
+	delays           delayEstimator
 	// networkDelay is the part of queueDelay that TCP sees too: not the send buffer, a retransmission or a busy process.
 	queueDelay, networkDelay time.Duration
 	sampleTime               time.Time
@@ -291,7 +293,7 @@ func (q *Queue) HandleAck(ack Ack) error {
 	}
 	acked := q.sent[:count]
 	last := acked[count-1]
-	q.sourceCount, q.sampleTime = ack.Downlink.SourceCount, now
+	q.sourceCount, q.sampleTime, q.congestionWindow = ack.Downlink.SourceCount, now, ack.CongestionWindow
 	q.link.downlink, q.link.downlinkTime = ack.Downlink, now
 	q.window.windowSettings = q.chooseSettings()
 	q.queueDelay = q.delays.measureQueueDelay(ack, now.Sub(s.epoch), now.Sub(last.sendTime))
@@ -467,7 +469,7 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) Progre
 
 func (q *Queue) paceBlock(size int, now time.Time) {
 	if q.class == ClassEdit {
-		delay := subtractUplinkDelay(q.getRecentDelay(now), q.scheduler.getUplinkDelay(now))
+		delay := subtractSenderDelay(q.getRecentDelay(now), q.scheduler.getUplinkDelay(now))
 		q.pacer.addEditBlock(q.weighEditBlock(size, delay, now), float64(q.link.downlink.getCapacity()), delay, q.delays.minRoundTrip, now)
 		return
 	}
@@ -489,6 +491,19 @@ func (q *Queue) weighEditBlock(size int, queueDelay time.Duration, now time.Time
 		return size * max(q.sourceCount, 1)
 	}
 	return size
+}
+
+// estimateSenderDelay returns the Progress.SenderDelay of the next block. During TCP's slow start, the receiver would
+// otherwise take the wait in the socket for a queue, and the rate so far for its capacity.
+func (q *Queue) estimateSenderDelay(now time.Time) time.Duration {
+	if q.ackedCount == 0 || (q.congestionWindow > 0 && int64(q.inFlight) >= q.congestionWindow) {
+		return MaxSenderDelay
+	}
+	delay := q.scheduler.getUplinkDelay(now)
+	if now.Sub(q.sampleTime) < sampleLifetime && !q.isLossy(now) {
+		delay += q.queueDelay - q.networkDelay
+	}
+	return min(delay, MaxSenderDelay)
 }
 
 func (q *Queue) sharesDownlinkWith(other *Queue) bool {
@@ -551,7 +566,7 @@ func (q *Queue) removeLocked(message *Message) {
 
 func (q *Queue) releaseLocked(block Block, now time.Time) {
 	s := q.scheduler
-	block.SendClock, block.UplinkDelay = now.Sub(s.epoch), s.getUplinkDelay(now)
+	block.SendClock, block.SenderDelay = now.Sub(s.epoch), q.estimateSenderDelay(now)
 	sent := sentBlock{size: len(block.Data), sendTime: now, isAckDelayed: block.IsAckDelayed}
 	if block.IsLast {
 		sent.acked = block.Message.PaddingAcked
