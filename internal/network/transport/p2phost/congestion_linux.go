@@ -6,10 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxRetransmissionTimeout, in milliseconds, is the least bound that Linux accepts. A link closes after a few seconds of
-// silence, so TCP's usual backoff would waste the few attempts that it has.
-const maxRetransmissionTimeout = 1000
-
 // The options in this file only make a connection faster. Each may be unknown to the kernel or forbidden to the process,
 // so their errors are ignored.
 
@@ -17,7 +13,6 @@ const maxRetransmissionTimeout = 1000
 func (s *Socket) PrepareForWAN() {
 	s.controlDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionTimeout)
 	})
 }
 
