@@ -3,7 +3,6 @@ package wiretest_test
 import (
 	"bytes"
 	"io"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +19,6 @@ import (
 // fuzzMessages sends each input to a running peer, which must close the link or keep answering on it.
 // A run of 32 bytes 'P' in an input stands for the project id, which differs between runs.
 func fuzzMessages(f *testing.F, listSeeds func(project claim.ProjectID) [][]byte) {
-	const barrierID = math.MaxUint64
 	placeholder := bytes.Repeat([]byte{'P'}, blob.RefSize)
 	for _, seed := range listSeeds(claim.ProjectID(placeholder)) {
 		f.Add(seed)

@@ -47,8 +47,15 @@ type Member struct {
 // NewMember starts the mesh. The member refuses exchanges and ignores all other messages.
 func NewMember(t testing.TB) *Member {
 	t.Helper()
-	mesh := peertest.NewMesh(t, 3)
-	target, neighbor, replaced := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2]
+	return NewInvitedMember(t, peer.InviteOptions{})
+}
+
+// NewInvitedMember is NewMember for a device that has joined with an invite of the given options.
+func NewInvitedMember(t testing.TB, invite peer.InviteOptions) *Member {
+	t.Helper()
+	mesh := peertest.NewMesh(t, 2)
+	target, neighbor := mesh.Nodes[0], mesh.Nodes[1]
+	replaced := mesh.AddNode(target, invite)
 	m := &Member{
 		Target: target, Neighbor: neighbor, Project: mesh.CreateProject("film", target, neighbor),
 		t: t, targetID: target.DeviceID(), proof: replaced.Catalog().GetProof(),
@@ -90,6 +97,11 @@ func (m *Member) Connect(t testing.TB) (link *transport.Link) {
 	link.SetNeeded(true)
 	link.Send(transport.ClassControl, EncodeWithProject(TypeSelect, m.Project, 1))
 	return link
+}
+
+// CallTarget sends request to a service of the target.
+func (m *Member) CallTarget(t testing.TB, service string, request []byte) ([]byte, error) {
+	return m.transport.Call(t.Context(), m.targetID, service, request)
 }
 
 // WaitForMessages waits until expectedCount messages of messageType have arrived since the start.

@@ -21,6 +21,10 @@ const (
 	TypeExchangeRefuse byte = 0x07
 	TypeContentRefs    byte = 0x08
 	TypeDigest         byte = 0x09
+	TypeDeclineProject byte = 0x0b
+	TypeStoreFailure   byte = 0x0c
+	TypeCredit         byte = 0x0d
+	TypeAccess         byte = 0x0e
 	TypeRequestTree    byte = 0x10
 	TypeRequestBlobs   byte = 0x11
 	TypeReply          byte = 0x12
@@ -28,8 +32,13 @@ const (
 	TypeWatch          byte = 0x14
 	TypeUnwatch        byte = 0x15
 	TypeOffer          byte = 0x16
+	TypePushNotice     byte = 0x18
+	TypeOverload       byte = 0x19
 	TypeSubscribe      byte = 0x1a
 	TypePush           byte = 0x1b
+	TypeBusy           byte = 0x1c
+	TypeGrant          byte = 0x1d
+	TypeDeclineGrant   byte = 0x1e
 )
 
 // EncodeWithID returns a message that starts with the id of an exchange, a request or a watch.
