@@ -71,7 +71,7 @@ func FuzzFetchMessages(f *testing.F) {
 		root := tree.ComputeChunkRoot([]byte("text"))
 		return [][]byte{
 			wiretest.EncodeWithID(wiretest.TypeRequestTree, 1, wiretest.EncodeTreeKey(project, root), []byte{0, 1, 0}),
-			wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 2, project[:], []byte{2, 0, 3, 1, 100, 1}, root.Ref[:]),
+			wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 2, project[:], []byte{2, 0, 3, 0, 1, 100, 1}, root.Ref[:]),
 			wiretest.EncodeWithID(wiretest.TypeReply, 1, wiretest.EncodeBlobs([]byte("text"))),
 			wiretest.EncodeWithID(wiretest.TypeCancel, 2),
 			wiretest.EncodeWithID(wiretest.TypeWatch, 3, wiretest.EncodeTreeKey(project, root), []byte{2, 0}),

@@ -117,7 +117,7 @@ func (s blobSet) serveBlobs(member *wiretest.Member, alter func(correct [][]byte
 	member.SetHandler(wiretest.TypeRequestBlobs, func(link *transport.Link, decoder *codec.Decoder) {
 		var blobs [][]byte
 		id, _ := decoder.ReadUvarint(), decoder.ReadRef()
-		for range 6 { // The priority, the slack, the watch id, the part, the maximum size and the count.
+		for range 7 { // The priority, the slack, the watch id, the seek flag, the part, the maximum size and the count.
 			decoder.ReadUvarint()
 		}
 		for decoder.Len() > 0 {
