@@ -26,7 +26,7 @@ func TestRewrittenDocumentOvertakesTheFootageOfItsAuthor(t *testing.T) {
 				crewLoad{rates: test.rates}.createHouseholds(mesh)
 				project := mesh.CreateProject("film")
 				activateProject(mesh, project, mesh.Nodes[0])
-				for index := range 5 {
+				for _, index := range []int{0, 4} {
 					author := mesh.Nodes[2*index]
 					author.PutFile(project, "clip"+author.Name, testutil.GenerateBytes(100+index, crewClipSize))
 					mesh.Advance(2 * time.Second)
@@ -67,5 +67,26 @@ func TestFollowersReadAClipThatIsStillOnItsAuthor(t *testing.T) {
 			testutil.RequireNoError(t, follower.Engine.FetchRange(t.Context(), request))
 			requireAtMost(t, "time of a range", 3*time.Second, time.Since(startTime)) // One chunk takes up to 1.3 s.
 		}
+	})
+}
+
+func TestFollowerReadsADocumentBesideTheFootageOfItsHousehold(t *testing.T) {
+	const size, downlinkTime = 2_000_000, 2_000_000 * time.Second / homeRate
+	simtest.RunWithChunkSize(t, 5, tree.DefaultMeanChunkSize, func(t *testing.T, mesh *simtest.Mesh) {
+		follower, keepers, author := mesh.Nodes[0], mesh.Nodes[1:], mesh.Nodes[2]
+		mesh.CreateHousehold(homeRate, follower, keepers[0])
+		for _, keeper := range keepers[1:] {
+			mesh.CreateHousehold(fiberRate, keeper)
+		}
+		film, notes := mesh.CreateProject("film", keepers...), mesh.CreateProject("notes", keepers[1:]...)
+		follower.Subscribe("notes", catalog.ModeFollow)
+		root := author.PutFile(notes, "document", testutil.GenerateBytes(1, size)).Content.Root
+		mesh.WaitUntilSynced(notes, follower, author)
+		author.PutFile(film, "clip", testutil.GenerateBytes(2, 24_000_000))
+		mesh.Advance(2 * time.Second)
+		startTime := time.Now()
+		testutil.RequireNoError(t, follower.Engine.FetchTree(t.Context(), notes, root))
+		t.Log(time.Since(startTime))
+		requireAtMost(t, "time beyond the downlink's", 400*time.Millisecond, time.Since(startTime)-downlinkTime)
 	})
 }

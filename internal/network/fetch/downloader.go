@@ -50,6 +50,8 @@ type Downloader struct {
 	// writerCounts counts the writes that may store blobs of each tree.
 	writerCounts  map[treeKey]int
 	diskFullCount int
+	// documentReadTime is when the last read of a whole file with the size of a document began.
+	documentReadTime time.Time
 }
 
 type fileKey struct {
@@ -178,7 +180,7 @@ func (q *Downloader) Submit(ctx context.Context, request Request) error {
 // FetchTree downloads a tree or subtree ahead of background transfers and returns once it is
 // complete. If ctx ends first, the download continues unless it stalls in a full queue.
 func (q *Downloader) FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error {
-	read := job{key: treeKey{project, root}, priority: priorityRead}
+	read := job{key: treeKey{project, root}, priority: priorityRead, isSeek: q.isDocumentRead(root)}
 	if missing := q.listMissingTrees(project, root.Ref); len(missing) > 0 {
 		read.author, read.base = missing[0].Author, q.findBase(read.key, missing[0].Permanode, true)
 	}

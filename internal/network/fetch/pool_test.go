@@ -27,6 +27,7 @@ func putVersions(author *simtest.Node, project claim.ProjectID, prefix []byte, s
 func uploadVersions(mesh *simtest.Mesh, project claim.ProjectID, editor, keeper *simtest.Node) {
 	editor.SetOffline(true)
 	putVersions(editor, project, nil, 70_000)
+	mesh.Advance(10 * time.Second) // A claim that is still pushed would count as an edit, and not as an old version.
 	mesh.SetConditions(editor, keeper, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 100_000})
 	editor.SetOffline(false)
 }

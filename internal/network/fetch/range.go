@@ -22,7 +22,8 @@ const (
 	// MaxSeekSize bounds a range with IsSeek.
 	MaxSeekSize = 2 << 20
 	// seekWindowSize admits the chunks of two such ranges, as at the start and the end of a clip.
-	seekWindowSize = 4 * MaxSeekSize
+	seekWindowSize       = 4 * MaxSeekSize
+	documentReadInterval = 2 * time.Second
 )
 
 // RangeRequest is the argument of FetchRange.
@@ -52,6 +53,7 @@ func (r RangeRequest) newJob(subtree tree.Root) job {
 // unless request.SkipsRest is set.
 func (q *Downloader) FetchRange(ctx context.Context, request RangeRequest) error {
 	defer q.Content.ReportWrittenTrees(request.Project, request.Root) // Its downloads report only subtrees.
+	request.IsSeek = request.IsSeek || (request.Length == request.Root.Size && q.isDocumentRead(request.Root))
 	subtrees, err := q.selectSubtrees(ctx, request, request.Root, 0)
 	if err != nil {
 		return err
@@ -73,6 +75,20 @@ func (q *Downloader) FetchRange(ctx context.Context, request RangeRequest) error
 		d.requestPlanLocked()
 	}
 	return nil
+}
+
+// isDocumentRead reports whether the read of a whole file travels like a seek, so that it passes the footage on this
+// device's downlink. That needs a pause of documentReadInterval since the last such read, which
+// keeps the copy of a directory bulk.
+func (q *Downloader) isDocumentRead(root tree.Root) bool {
+	if root.Size <= maxWholeTreeSize || root.Size > maxEditSize {
+		return false
+	}
+	q.mutex.Lock()
+	defer q.unlock()
+	previous := q.documentReadTime
+	q.documentReadTime = time.Now()
+	return time.Since(previous) >= documentReadInterval
 }
 
 // presumeSeekHolderLocked saves the round trip of a watch, by asking the fastest keeper at once. A refusal or a stall

@@ -18,20 +18,23 @@ func TestEqualLinksShareFootage(t *testing.T) {
 		nodeCount, lanCount        int
 		fileCount, fileSize        int
 		minRateShare, maxCopyCount float64
+		// scale divides the rates and the chunks, which saves processor time.
+		scale int
 	}{
-		"backlog":           {13, 1, 60, 1_200_000, 0.7, 1.2},
-		"author on the LAN": {21, 3, 1, 64 << 20, 0.6, 1.2},
+		"backlog":           {13, 1, 60, 1_200_000, 0.7, 1.2, 1},
+		"author on the LAN": {21, 3, 1, 16 << 20, 0.6, 1.2, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simtest.RunWithChunkSize(t, test.nodeCount, tree.DefaultMeanChunkSize, func(t *testing.T, mesh *simtest.Mesh) {
+			simtest.RunWithChunkSize(t, test.nodeCount, tree.DefaultMeanChunkSize/test.scale, func(t *testing.T, mesh *simtest.Mesh) {
 				for _, source := range mesh.Nodes {
 					for _, destination := range mesh.Nodes {
 						mesh.SetConditions(source, destination, simtest.Conditions{Delay: 20 * time.Millisecond})
 					}
 				}
-				lan := mesh.CreateHousehold(homeRate, mesh.Nodes[:test.lanCount]...)
+				rate := homeRate / test.scale
+				lan := mesh.CreateHousehold(rate, mesh.Nodes[:test.lanCount]...)
 				for _, node := range mesh.Nodes[test.lanCount:] {
-					mesh.CreateHousehold(homeRate, node)
+					mesh.CreateHousehold(rate, node)
 				}
 				project := mesh.CreateProject("film")
 				for index := range test.fileCount {
@@ -43,7 +46,7 @@ func TestEqualLinksShareFootage(t *testing.T) {
 					return !slices.ContainsFunc(mesh.Nodes, func(keeper *simtest.Node) bool { return keeper.Content.CountMissing(project) > 0 })
 				})
 				totalSize := float64(test.fileCount * test.fileSize)
-				rateShare := totalSize / homeRate / time.Since(startTime).Seconds()
+				rateShare := totalSize / float64(rate) / time.Since(startTime).Seconds()
 				inbound, outbound := float64(lan.ReceivedBytes())/totalSize, float64(lan.SentBytes())/totalSize
 				t.Logf("%.2f of the link's rate; %.2f copies entered the first household, and %.2f left it", rateShare, inbound, outbound)
 				if rateShare < test.minRateShare || max(inbound, outbound) > test.maxCopyCount {
