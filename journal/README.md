@@ -117,6 +117,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Offload: what "safe to erase" has to prove](offload.md)
 - [The web page's updates, uploads and figures](web-page.md)
 - [How a browser authenticates](web-credentials.md)
+- [Setup in a browser, and thumbnails](setup-and-thumbnails.md)
 - [Packaging, services and the first day](packaging.md)
 - [Keeping the API token from other programs](client-authentication.md)
 - [Truthful actions, sorted listings and transfer progress on the page](page-actions-and-listings.md)
