@@ -24,6 +24,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Tables of contents in packs](pack-tables.md)
 - [Footage through `get`, `put` and `offload`](data-path.md)
 - [Several disks for one peer](several-disks.md)
+- [Sharing blocks between a folder and the packs](shared-blocks.md)
 - [Holding records, placement and repair in the pool](pool.md)
 - [One fsync for a small put](shared-fsync.md)
 - [The pool on real processes and machines](pool-on-real-processes.md)

@@ -28,13 +28,19 @@ that lies after an open one would be served to whoever asks for the two in a row
 
 Kinds now have seven bits. No release wrote a kind above 2.
 
-## Next
+## From projects to scopes
 
-The peer writes only the open scope so far. Private projects need:
+`Store.ForProject` is the one function from a project to its scopes. It asks the catalog at each call, so no reader or writer holds a stale answer.
 
-- a scope for each such project, for example the first 16 bytes of its id, on its content and on its claims (`Record.Scope` lets one request mix projects);
-- a `content.Manager` for each scope. Completeness marks and reference counts are keyed by ref alone, and would confirm across scopes;
-- a collection over `ListScopes`, since `ScanContent` and `DropBlobs` see one scope, and a repair that uses `Damage.Scope`;
-- a rule for a project that becomes private. Its earlier blobs are in the open scope, and the store never falls back from one scope to another.
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What happens to the blobs of a project that turns private? | Copying them to its scope rewrites terabytes, to hide what was already everyone's. | It reads its own scope and then the open one. |
+| Does a project that was created private read the open scope too? | That is simpler, but its guests could name open refs, and a planted open blob that outlives its purge would confirm a guess. | No. A project that turned private keeps that weakness. |
+| Where does a project write once it is open again? | In the open scope: the result would depend on the order in which a device learns of the changes. | Still in its own. So a project's scopes only grow, and no mark of completeness becomes false. |
+| When does a request get its scope? | At its submission: a claim could be queued once for each scope, and be indexed twice. | When its group starts. |
+| Which projects keep an open blob? | Those whose scopes include the open one, by the catalog. A lost catalog claim would then let a blob go. | Those that refer to it and lack it in their own scope. |
 
-`Stats`, free space and the timing of fsyncs are shared by all scopes.
+The catalog used to be loaded after the replay. It is now loaded before, and follows the replay, because the replay decides which versions are complete.
+
+The sweep of unclaimed blobs marks all projects in one set. So an orphan stays while another scope has a live blob with its ref. Evictions and purges mark only the projects that share a scope.
+`Stats`, free space and the timing of fsyncs are common to all scopes.

@@ -30,7 +30,28 @@ The first run of the first column was also the first on that machine. The last c
 `put` costs 9 s of CPU time. In the peer, the boundary search, the write to tmpfs and the naming hash take about a fifth each. With a second peer it is 16.4 s, so eight cores
 need at least 2.05 s. Folder to folder takes 18.4 s, or 2.3 s. So those two are within 1.3 and 1.4 times their limit, and overlapping more can gain little without less work for each byte.
 
-Not built: overlapping the phases of `offload`, sending a file while `put` still reads it, and clones between a folder and its packs.
+Not built: overlapping the phases of `offload`, and sending a file while `put` still reads it.
+
+## With the transfer scheduler
+
+`ee432586` and release 0.2.0 ran alternately on 8 cores of another idle machine of that type, three times each. The figures are seconds, with the CPU seconds of the median run.
+
+| | 0.2.0 | `ee432586` | CPU |
+| --- | --- | --- | --- |
+| `put` | 9.06, 4.16, 4.08 | 2.21, 2.14, 2.17 | 10.2 |
+| `get --sync` | 7.31, 4.07, 4.07 | 1.68, 1.69, 1.62 | 5.0 |
+| `put` until a second peer has it | 3.93, 3.56, 4.22 | 3.09, 3.25, 3.19 | 19.4 |
+| Folder to folder | 6.79, 3.39, 3.60 | 3.45, 3.38, 3.59 | 20.7 |
+| The same on XFS, where the second build [shares blocks](shared-blocks.md) | 32.2, 5.19, 5.12 | 5.39, 5.65, 4.97 | 19.8 |
+| `offload --copies 3` | 9.57, 8.89, 10.17 | 6.18, 6.16, 5.85 | 39.4 |
+| 100,000 files of 12 KiB, folder to folder | 17.8, 19.1, 22.3 | 26.1, 27.2, 21.9 | 90.3 |
+| Their `get --sync` | 13.2, 13.7, 14.6 | 9.78, 9.06, 8.91 | 27.6 |
+
+This machine is about 15% slower than the first: `put` and `get` have not changed since. The three transfers of footage keep 6 to 6.4 of the 8 cores busy, so their targets need less work for each byte.
+
+The 100,000 files are slower than in 0.2.0, and the cause of that difference was not found. In the first 10 s of a profile on a busy machine, the author's folder engine, which is one thread, used 7.0 s and the receiver's 5.1 s.
+The author's garbage collector used 11 of its 29 s. Bundle patterns (0.9 s of that thread) and the growth of reply buffers (2.4 s) were removed before the runs above, and were not timed apart. Reaching 11 s needs
+an engine that observes, publishes and commits its records in a pipeline.
 
 ## Memory of builds with cgo
 

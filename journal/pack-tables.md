@@ -25,6 +25,8 @@ Reading everything had also re-derived three facts that were only in the index.
 - **Which of two records is intact.** A later listed record would replace an earlier good one, and compaction would then delete the good one. A pack that lists an indexed blob is read in full.
 
 Damage that nothing has found yet is no longer found by a rebuild. It stays until a read, a verification or the scrub, as it does with an intact index.
+Every free, and `offload`'s verdict, rests on a verification, which finds it. A count from the index does not. Verifying each listed pack before its first count was rejected: one `health` would then read
+the whole archive, and the pool counts by records without asking.
 
 The first design sealed only new packs, which would have left every existing archive at 37 hours. The scrub reads all records anyway, so it now seals the
 intact packs of earlier runs. The table depends only on the records, so two copies of a pack stay equal.

@@ -1,51 +1,42 @@
-# Several disks for one peer: a design
+# Several disks for one peer
 
-This is not built. A server with four disks still needs four peers, which count as four copies because their disks differ. The design follows from reading the
-store as of format 4, and has no measurements.
+## Problem
 
-## Why it was not built in part
+A server with four disks needed four peers. Placing packs on other disks is the small part: the store took a missing pack for a loss, so an unplugged 8 TB disk would
+have been fetched again onto the others, and a purge could have finished while that disk still had the bytes.
 
-Placing packs on other disks is the small part. The store takes a missing pack for a loss: the start removes its locations, the versions are fetched again, and a returned
-pack is indexed from scratch. With an unplugged 8 TB disk that fills the others, and a purge could finish while that disk still has the bytes.
-Both need changes in completeness, fetching and purges, and `disk add` without them would break promises that hold today.
+## Choices
 
-## Layout
+Only the chosen options were built, so the verdicts on the others come from reading the code.
 
-- `store/disks` lists each disk's random id, its last path and its state (active, removing), with the envelope of the manifest.
-- A disk has `PATH/pmesh-packs/`, with a marker (device id and disk id), its own manifest and ballast, and bulk packs. Small packs, `lost-claims` and the index stay in the peer directory.
-- Sequences stay global, so `packID` and the location rows do not change. `store/disks` must record the highest sequence, since an absent disk's manifest cannot.
-- The pack row gets the disk's id as a further optional field. After an index rebuild without a disk, its packs are unknown, and it is absent as before.
-- Disks are found by their markers among the listed paths, so swapped mount points work. Only `disk add` creates the directory. It refuses a file system that the peer already uses.
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What happens to the locations on an absent disk? | Removing them, as for a missing pack: nothing could then tell "away" from "never here". | They stay, and lookups for callers hide them. Each change raises the removal and loss epochs, so completeness, confirmations and the pool need no new state. |
+| How is an empty mount point or another disk avoided? | Comparing a marker before each write leaves a race. | The disk's id is in the name of its directory, so every path fails on the wrong file system. |
+| Where do timeouts go? | Around each group and read: the dozens of other calls (compaction, holes, tables, scrub) would each need one. | One `vfs.FS`, `timedfs`, with its own goroutine and buffer for each call. It also probes the disk after every error, so no caller sees `ENOENT` or `EIO` from a dead disk and quarantines its blobs. It costs one copy of each byte. |
+| How does a disk return? | Always reopening the store would interrupt all clients at each flap. Replaying online would duplicate recovery. | Online if its files are exactly what the index knows, and otherwise by a reopening. Each online period is a new object, so nothing is reset. |
+| Which versions wait for the disk? | A flag for each version would have to be written for millions of them. | Those whose absent blobs are all hidden ones. It is computed when a download is about to be queued. |
+| What does a host announce? | Keeping the copy counts it in `health`. Retracting it makes the other hosts copy terabytes at once. | A reservation, which already means "no copy, and no repair". |
+| What may be freed meanwhile? | Evictions of confirmed versions were allowed at first. But a version whose root is hidden cannot keep the chunks that it shares with the evicted one, and it may have no other copy. | Nothing. |
 
-## Changes in the store
+`disk remove` is the existing compaction with another disk as its target, so its crash cases were already handled. The test cuts the power before each of its over 50 changes of the disk, and takes one of
+the disks away for the next start in two thirds of them.
 
-| Now | Then |
-| --- | --- |
-| One `packDirectory`, `manifest`, `spacePolicy` and `ballast` | One of each for each disk. `FreeBytes` and `HasSpace` split into the peer directory and the sum for bulk content. |
-| One bulk queue and writer | One for each disk. A request names its file's root or stream, and stays on the disk that took the first request, which is the one with the most room. |
-| `handleCache` opens files under one mutex | One cache for each disk, so that a hung `open` blocks no other. |
-| Calls on a pack run in the caller | On an added disk they run in a bounded set of workers with their own buffers, and the caller gives up after a timeout. One worker gives a rotational disk its sequential queue. |
-| `probeDrive` and `CheckPacks` fail the whole store | They mark one disk absent. |
-| `findLostPacks` removes a missing pack's locations | It skips absent disks. Lookups for callers hide their locations, while updates still see them, so that the pack rows stay consistent. |
+## Mistakes
 
-A disk that leaves or returns raises the removal epoch and the loss epoch, so completeness and the pool check again. A write stores a blob of an absent disk again and moves its location.
-`Peer.DiskIdentity` becomes the union over the present disks. That counts too few copies only if two peers share one of several disks.
+- The first filter for waiting versions was in `ScanMissing`. Its other callers decide whether a device holds a whole project, so that device would have confirmed a full copy. It is now only in the download queue.
+- A peer with a frozen disk did not start. Pebble holds one process-wide mutex while it creates any lock file, so the hung lock of the disk blocked that of the index. Only the test with real loop devices showed it.
+- The marker named the device, but only `disk add` compared it. A copied peer directory, after `device renew`, took the original's disks at its next restart, and `reclaim` freed an unsent file.
+- The list of disks was in `store/`. After a wipe of that directory a purge reported `deleted` while the disks had the bytes.
 
-## Changes elsewhere
+## Tested
 
-- A version whose missing blobs are all on an absent disk is deferred until `repair_after` or `disk remove --lost`. It neither counts nor confirms meanwhile.
-  `Policy.IsDeferred` is not enough for that: it means evicted or not wanted, and such a project reports `synced`.
-- The reindex prunes the content sets, so a version with a tree node on the absent disk stops protecting its chunks on the others. Writing nodes to the small class would avoid that.
-  A return needs the scan that `handleRestore` requests.
-- `CompactAll` already fails while a pack is skipped, which keeps a purge waiting. Absent disks must count as skipped. `reclaim` must keep unreferenced blobs, as it does for lost claims.
-- `status`, `health` and the page name the disk.
+`internal/tools/scenario` runs a peer with four ext4 loop devices under load, and unmounts, freezes, fills, swaps and shuts down a disk, while it runs and across a restart. `PMESH_TEST_FULL_SIZE=1` does that to each disk in turn.
+Hung reads are simulated, because a frozen file system blocks only writes. No rotational disk was available: a test checks the order of the sequential queue, and its gain is not measured.
 
-## Removing a disk
+## Left
 
-`disk remove` records the state *removing*, and then runs the existing compaction on each pack with another disk as the target. A crash at any step leaves one or two
-generations, which `selectPacks` already resolves. The entry is deleted when no pack row names the disk. `--lost` deletes the entry first and reopens the store, which then finds the packs missing.
-
-## Clones
-
-Sharing blocks with a folder's file needs payloads at the file's alignment, hence filler between records. A table of contents assumes adjacent records, so the filler should be a
-record of its own kind.
+- The peer directory has no timeouts and no sequential queue.
+- A version that deduplicates against another disk depends on both. Writing its new chunks to that disk would need the lookup before the routing.
+- Nothing rebalances, and the packs in the peer directory cannot be moved by a command. They can be moved by hand while the peer is stopped.
+- A disk that leaves or returns costs a reindex of all projects, as one damaged blob does. It was not measured on a large store.

@@ -35,10 +35,14 @@ func TestFootageInAFolderTakesItsSpaceOnceOnACloningDisk(t *testing.T) {
 		return errors.Join(err, remoteErr)
 	})
 	cluster.WaitForProject("film")
-	// XFS holds space beyond the end of a pack until it is unmounted.
 	testutil.RequireNoError(t, cluster.Peer(0).Stop())
-	disk.Unmount(t)
-	disk.MountAt(t, disk.Directory)
+	// XFS holds space beyond the end of a pack for a while. A truncation releases it.
+	packs, err := filepath.Glob(filepath.Join(disk.Directory, "*", "*.pack"))
+	for _, path := range packs {
+		info, statErr := os.Stat(path)
+		testutil.RequireNoError(t, errors.Join(err, statErr))
+		testutil.RequireNoError(t, os.Truncate(path, info.Size()))
+	}
 	if usedBytes := getUsedBytes() - usedBefore; usedBytes > 2*clipSize*105/100 {
 		t.Errorf("two clips of %d bytes take %d", clipSize, usedBytes)
 	}

@@ -136,6 +136,9 @@ func (d *Disk) ShutDown(t testing.TB) (repair func()) {
 	RequirePrerequisite(t, runCommand(FindProgram(t, "xfs_io"), "-x", "-c", "shutdown", d.Directory))
 	return func() {
 		WaitUntil(t, func() error { return runCommand("umount", d.Directory) })
+		// The mount namespace of another test may still hold the failed file system, which a mount of the same image would reuse.
+		RunProgram(t, "cp", "--sparse=always", d.imagePath, d.imagePath+".copy")
+		d.imagePath += ".copy"
 		d.MountAt(t, d.Directory)
 	}
 }
