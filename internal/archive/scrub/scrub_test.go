@@ -46,7 +46,9 @@ func TestBitRotIsNeverSpreadAndIsRepaired(t *testing.T) {
 	damaged.PutFile(project, "day1/clip", clip)
 	intact.WaitForFile(project, "day1/clip", clip)
 	intact.Stop()
+	damaged.Stop() // It would serve the intact bytes of its push from memory.
 	damaged.FlipStoredBit(clip[:64], 0)
+	damaged.Start()
 
 	mesh.CreateProject("film", damaged, newKeeper)
 	if _, err := newKeeper.Namespace().OpenFile(t.Context(), project, "day1/clip", namespace.OpenOptions{Wait: time.Second}); !errors.Is(err, errcode.Incomplete) {
