@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -68,4 +70,23 @@ func TestUnsentWorkIsFreedOnlyByAConfirmedDrop(t *testing.T) {
 			administrator.requireOutput("script", "cat", "film/script")
 		})
 	}
+}
+
+func TestDiscardedWorkLeavesNoGapAfterANewGrant(t *testing.T) {
+	administrator, editor := startAdministratorAndEditor(t)
+	editor.requireSuccess("pause")
+	editor.putText("film/take", "take")
+	administrator.requireSuccess("project", "revoke", "film", "editor", "--yes")
+	editor.requireSuccess("resume")
+	editor.waitForRole("film", apitype.RoleNone)
+	editor.requireSuccess("project", "drop", "film", "--yes")
+	administrator.requireSuccess("project", "grant", "film", "editor")
+	editor.waitForRole("film", apitype.RoleWrite)
+	editor.requireSuccess("project", "keep", "film")
+	editor.requireSuccess("wait")
+	var violation error
+	if _, stdout, _ := editor.runCommand("status"); strings.Contains(stdout, "has a gap") {
+		violation = errors.New("status warns of a gap, although the missing claim was discarded on request")
+	}
+	testutil.ExpectFailure(t, violation)
 }
