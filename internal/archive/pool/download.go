@@ -13,8 +13,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// maxUnannouncedCount bounds the copies whose entries wait for a record.
-const maxUnannouncedCount = 256
+const (
+	// maxUnannouncedCount bounds the copies whose entries wait for a record.
+	maxUnannouncedCount = 256
+	// A step holds trees in growing batches for up to maxHoldDuration, because each may need several reads of a slow disk.
+	maxHoldDuration                 = 500 * time.Millisecond
+	firstHoldCount, holdCountFactor = 32, 32
+)
 
 // download is a reservation. It has not been requested while requestCount is 0.
 type download struct {
@@ -179,25 +184,39 @@ func (p *planner) finishDownloads(ctx context.Context) error {
 			}
 		}
 	}
+	deadline := time.Now().Add(maxHoldDuration)
 	for project, roots := range ended {
-		held, err := p.options.Retention.HoldPooled(ctx, project, roots)
-		if err != nil {
-			return err
-		}
-		for _, root := range held {
-			p.markHeld(p.taking.downloads[treeKey{project, computeTreeID(root)}])
-		}
-		for _, root := range roots {
-			switch d := p.taking.downloads[treeKey{project, computeTreeID(root)}]; {
-			case d == nil || d.isHeld:
-			case d.requestCount >= maxRequestCount:
-				p.endDownload(d, placement.Declined)
-			default:
-				d.requestTime = time.Time{}
+		slices.SortFunc(roots, func(a, b tree.Root) int { return a.Ref.Compare(b.Ref) })
+		for count := firstHoldCount; len(roots) > 0 && time.Now().Before(deadline); count *= holdCountFactor {
+			batch := roots[:min(count, len(roots))]
+			if err := p.holdTrees(ctx, project, batch); err != nil {
+				return err
 			}
+			roots = roots[len(batch):]
 		}
 	}
 	p.announceHeld(p.taking.heldCount >= maxUnannouncedCount || isOverCapacity)
+	return nil
+}
+
+// holdTrees holds those of roots that have arrived, and requests the others again.
+func (p *planner) holdTrees(ctx context.Context, project claim.ProjectID, roots []tree.Root) error {
+	held, err := p.options.Retention.HoldPooled(ctx, project, roots)
+	if err != nil {
+		return err
+	}
+	for _, root := range held {
+		p.markHeld(p.taking.downloads[treeKey{project, computeTreeID(root)}])
+	}
+	for _, root := range roots {
+		switch d := p.taking.downloads[treeKey{project, computeTreeID(root)}]; {
+		case d == nil || d.isHeld:
+		case d.requestCount >= maxRequestCount:
+			p.endDownload(d, placement.Declined)
+		default:
+			d.requestTime = time.Time{}
+		}
+	}
 	return nil
 }
 

@@ -113,7 +113,7 @@ func (p *planner) appendRecord(project projectKey, entries []ownEntry, flags rec
 	p.own.revision++
 	r := record{logKey: logKey{project, p.key}, position: position{epoch: p.own.epoch}, flags: flags, revision: p.own.revision, summary: p.buildSummary()}
 	if plan := p.plans[project]; plan != nil {
-		r.flags |= plan.flags
+		r.flags |= plan.getFlags()
 	}
 	var heldChange copyTotals
 	for _, item := range entries {
@@ -200,7 +200,7 @@ func (p *planner) maintainLogs(ctx context.Context) error {
 	}
 	for key, log := range p.ledger.listOwnLogs() {
 		hasForeignTail := log.hasForeignTail() && log.foreignEpoch < p.own.epoch
-		if plan := p.plans[key]; hasForeignTail || (plan != nil && plan.flags != log.flags) {
+		if plan := p.plans[key]; hasForeignTail || (plan != nil && plan.getFlags() != log.flags) {
 			if err := p.appendRecord(key, nil, 0, false); err != nil {
 				return err
 			}

@@ -43,7 +43,16 @@ type projectPlan struct {
 	coverageRevision uint64
 	// routineTime is when routine downloads were last announced.
 	routineTime time.Time
+	ingestLag   lagMeter
 	groupNeeds
+}
+
+// getFlags makes a host that is behind with its claims the last choice, so that its disk does not delay the copies of its share.
+func (plan *projectPlan) getFlags() recordFlags {
+	if plan.ingestLag.isBehind {
+		return plan.flags | flagSurplus
+	}
+	return plan.flags
 }
 
 func (plan *projectPlan) canPlan() bool { return plan.isInformed && plan.unreadySince.IsZero() }
@@ -319,6 +328,7 @@ func (p *planner) updatePlans(elapsed time.Duration, hasLinks bool) {
 		} else if plan.unreadySince.IsZero() {
 			plan.unreadySince = time.Now()
 		}
+		plan.ingestLag.update(time.Now(), func() func() bool { return p.options.Queue.newIngestTest(plan.id) })
 		isLate := !plan.unreadySince.IsZero() && time.Since(plan.unreadySince) > 2*baseProbeDelay
 		if plan.flags &^= flagPaused; areWritesFailing || isLate || plan.isDeparting {
 			plan.flags |= flagPaused
