@@ -31,7 +31,7 @@ the disks away for the next start in two thirds of them.
 
 ## Tested
 
-`internal/tools/scenario` runs a peer with four ext4 loop devices under load, and unmounts, freezes, fills, swaps and shuts down a disk, while it runs and across a restart. `PMESH_TEST_FULL_SIZE=1` does that to each disk in turn.
+`internal/tools/scenario` runs a peer with four ext4 loop devices under load, and unmounts, freezes, fills, swaps and shuts down a disk, while it runs and across a restart. `PMESH_TEST_FULL_SIZE=1` does that to each disk in turn. The default covers two disks for each fault.
 Hung reads are simulated, because a frozen file system blocks only writes. No rotational disk was available: a test checks the order of the sequential queue, and its gain is not measured.
 
 ## Left
