@@ -31,6 +31,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Where the time of a repair goes](repair-time.md)
 - [Groups of hosts, and hosts off the path of edits](host-groups.md)
 - [A host that rescans nothing](incremental-hosts.md)
+- [Where a host's bytes, links and CPU time go](host-costs.md)
 - [Purging without a wrong free](purging.md)
 
 ## Claims and commands

@@ -103,10 +103,15 @@ further apart than the wait of a join, and hosts join too many groups.
 
 60 seeds of `pool`, 42 of `mixed`, 30 of `pool` with 24 hosts in a project, and 8 of `faults` with 22 hosts ran without a violation, spread over three builds.
 
+## Private projects
+
+A host that loses access gets no more records, so it would wait forever for the others to take its copies. It plans as a group of one, and frees by live confirmations alone.
+The others keep it as a leaving host outside the ring. My first version relied on its log to find sources, but nobody probed a linked host, so they now also ask it like a keeper.
+It gets no purge list either, and kept exactly the purged bytes, until the others' answer "erased" could stand in for a confirmation.
+
 ## Open
 
 - A departing host whose drop is refused follows the project until a retry succeeds. The retries end with the process.
 - A subscriber that asks for a host during a partition gets one without records, which copies whatever it can reach.
-- A host that loses access to a project gets no more records, so it would wait forever for the others to take its copies. It has to release by live confirmations alone.
 - Groups ask for hosts by number and member, not by physical disk.
 - `pool` gives a project at most 16 hosts. I ran it with 24 by raising `maxPoolGroupSize` to 27.

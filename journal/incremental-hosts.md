@@ -46,11 +46,4 @@ The steps, each by itself:
 
 An upgrade of 20 hosts of 0.2.0, one by one, kept all 6,003 copies and moved none. It works because the old rows keep counting until each host's first new snapshot has ended.
 
-## What stands in the way
-
-- **Placement.** A file costs each host about 25 lookups at random keys, in the pool's rows, the fold, completeness and the store, and the index outgrows its cache at about 400,000 files.
-  The planner's goroutine is busy 85% of the time. One run with a keeper and a follower as well, on a disk, did not finish a million files in 330 s. The next step is to
-  read the rows of a step with one iterator in key order, and to give `HoldPooled` and the download queue batches.
-- **The purge of a file with nodes, on a host that lacks it,** sweeps the whole store, because an aborted write may have left chunks below the absent node. Skipping that needs a durable
-  record of whether any write was aborted since the last sweep.
-- Three million files, ten million on 60 hosts, and disks of 120 operations a second were not run.
+[A later entry](host-costs.md#a-backlog) removes the lookups of placement and the sweep of a purge.
