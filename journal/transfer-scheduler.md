@@ -92,10 +92,8 @@ The package has 6,500 lines, where the old one had 5,700 and the aim was fewer. 
 
 ## What is next
 
-- At 200 edits a second, twice what the busiest link carries, the whole mesh still collapses. Late offers look like missing holders, so each device widens its search, links rise to 110 and the processors saturate.
-  The search should not widen while the device's own downlink or processor is the cause, but it must still end on a project that is always busy. The crew test needs a control class that shares the downlink to show this.
+- [Part admission](part-admission.md) has since restored the rate among equal links, and bounded the search for holders under overload.
 - The slowest edits at full size are pushes that crawl on their last hop, while bulk data shares that downlink or the machine has no CPU time left. That is in the transport's windows.
-- Equal slow links share one clip at only 60% of their rate, where 85% is possible: requests are committed to a source seconds before it serves them. A household of three keepers then forwards 1.1 to 1.5 copies.
 - Followers pull, also for a folder that covers the whole project. They could subscribe as leaves.
 - A crew with only slow links could use a fast host as its root.
 - A push cannot be canceled, so an overloaded device that pulls may get the body twice. A canceled reply loses the part of its chunk that has arrived.

@@ -28,7 +28,7 @@ full is unknown. Untried: sending a few parts at a time now that duplicates are 
 
 `pmesh-cluster bench T29` on 8 of those cores still had not finished when it was stopped after 7 minutes, its setup included. It has no quick test, because it needs 300 processes and a full processor.
 
-**Tests.** `TestKeepersAwaitPartsThatASlowAuthorIsStillSending` shows the duplicates. `TestSlowAuthorSendsFewPartsAtOnce` is expected to fail.
+**Tests.** `TestKeepersAwaitPartsThatASlowAuthorIsStillSending` shows the duplicates. `TestSlowAuthorSendsFewPartsAtOnce` passes since [part admission](../part-admission.md), which has the later runs.
 
 ## Third attempt
 

@@ -287,7 +287,9 @@ func (s *source) hasDownlinkRoomLocked(requested rank) bool {
 			continue
 		}
 		rate := min(q.getUploadRate(other.link.Remote()), downlinkRate)
-		if other.isStalled(requested.priority.selectClass(partSize)) {
+		if other.isLagging && !other.link.IsDownlinkFull() {
+			rate /= 4 // Its own path is slow.
+		} else if other.isStalled(requested.priority.selectClass(partSize)) {
 			rate /= 2 // Either the source is gone, or this downlink is too full for it.
 		}
 		usedRate += rate

@@ -77,6 +77,7 @@ func (s *source) measureSilence(class transport.Class) time.Duration {
 func (s *source) checkCallsLocked() {
 	editSilence, bulkSilence := s.measureSilence(transport.ClassEdit), s.measureSilence(transport.ClassBulk)
 	isThrottled, hasStalled := s.link.IsThrottled(), false
+	s.isLagging = false
 	for _, c := range s.calls {
 		silence := min(bulkSilence, time.Since(c.sendTime))
 		if c.class == transport.ClassEdit {
@@ -93,6 +94,7 @@ func (s *source) checkCallsLocked() {
 		default:
 			c.extendLinksLocked()
 			s.retainLocked(c.request.project)
+			s.isLagging = s.isLagging || time.Since(c.sendTime) > startedReplyFactor*bulkStallTimeout+c.estimateQueueDelay()
 			wasOverdue := c.isOverdue
 			if c.isOverdue = silence > c.getSilenceLimit(); c.isOverdue {
 				hasStalled = hasStalled || !s.isStalled(c.class)
@@ -173,7 +175,7 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 }
 
 // gainsFromMove reports whether an idle holder would finish in half the time. The usual cause of a slow reply is this
-// household's downlink, so a bulk reply moves once, and only if it loses little or no other source is sending.
+// household's downlink, so a reply moves only if no other source is sending, or once if it loses little or that link has room.
 func (c *call) gainsFromMove(requested *unit, h *holder) bool {
 	other, current := h.source, c.request.priority
 	elapsed, minGain, progress := time.Since(c.sendTime), minMoveGain*c.getStallTimeout(), c.measureProgress()
@@ -182,7 +184,7 @@ func (c *call) gainsFromMove(requested *unit, h *holder) bool {
 		return false
 	case other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit:
 		return true
-	case other.countRequestedBytes(current) > 0 || other.isBusy(current) || h.getTier(requested) > tierOutside || requested.moveCount > 0:
+	case other.countRequestedBytes(current) > 0 || other.isBusy(current) || h.getTier(requested) > tierOutside:
 		return false
 	}
 	isAlone := true
@@ -190,7 +192,12 @@ func (c *call) gainsFromMove(requested *unit, h *holder) bool {
 		isAlone = isAlone && (busy == c.source || busy.countRequestedBytes(current) == 0)
 	}
 	remaining := time.Duration(float64(elapsed) * min((1-progress)/progress, 100))
-	return (isAlone || (other.isMeasured() && progress < maxLostShare)) && 2*other.estimateDuration(current, c.size)+minGain < remaining
+	hasSlowPath := c.source.isLagging && !c.source.link.IsDownlinkFull()
+	mayMove := isAlone || (other.isMeasured() && (progress < maxLostShare || hasSlowPath))
+	if requested.moveCount > 0 {
+		mayMove = isAlone && other.isMeasured()
+	}
+	return mayMove && 2*other.estimateDuration(current, c.size)+minGain < remaining
 }
 
 func (c *call) moveUnitsLocked() {

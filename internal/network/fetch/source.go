@@ -42,6 +42,8 @@ type source struct {
 	calls          map[uint64]*call
 	requestedBytes [priorityCount]int
 	batchCount     int
+	// isLagging is set while a request has been open for far longer than the announced rates explain.
+	isLagging bool
 	// busyTimer runs from a busy message for busyPriority until the grant. isGranted is set while that is being used.
 	busyTimer    *time.Timer
 	busyPriority priority
