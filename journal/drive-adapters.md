@@ -12,7 +12,7 @@ had to be one that a real client on Linux can test.
 | macOS | NFS 3 | The plan, rejected on paper. It has no close. A client holds writes back for many seconds after it has sent the truncation, so any quiet period publishes empty files. |
 | macOS | NFS 4.0 on the types of `buildbarn/go-xdr` | Chosen. OPEN and CLOSE map to the drive's handles. It cost byte-range locks in the server. |
 | Its test | libnfs | Not built. It has no page cache, attribute cache or hidden names, which is where servers fail. |
-| Its test | The kernel's client in User-Mode Linux | Chosen. The machine's own kernel has no NFS client. The guest needs no privileges, and starts in about 2 s. |
+| Its test | The kernel's client in User-Mode Linux | Chosen. The machine's own kernel has no NFS client. The guest needs no privileges, and starts in a few seconds. |
 | Windows | cgofuse | Chosen. It loads WinFsp without cgo, and the same code builds on libfuse. |
 
 The package `adapter` has the reconnecting client and the read-ahead, so each adapter only translates.
@@ -28,16 +28,16 @@ The package `adapter` has the reconnecting client and the read-ahead, so each ad
 
 ## Checks
 
-Every test of the writable mount runs against each adapter. Three differ by design: NFS reports a failed write at `fsync` and a name that is not UTF-8 as `EIO`, and cgofuse
+Every test of the writable mount runs against each adapter. Four differ by design: NFS reports a failed write at `fsync` and a name that is not UTF-8 as `EIO`, its close waits for the peer, and cgofuse
 keeps a name's version. libfuse passes on no request for an unlinked file, so the model test skips those there.
 
 | | go-fuse | NFS | cgofuse on libfuse |
 | --- | --- | --- | --- |
-| `fsx` of xfstests, 2 seeds of 5,000 operations | FSX |
-| pjdfstest: passed, failed | 457, 15 | PJD | 440, 32 |
+| `fsx` of xfstests, 2 seeds of 5,000 operations | No error | No error | No error |
+| pjdfstest: passed, failed | 457, 15 | 457, 15 | 440, 32 |
 | Blender: three saves, a render and a reload; melt: an edit and its render | Equal on the other peer | The same | The same |
 
-pjdfstest is the 87 files that need no other user, hard link, special file or `chown`, without their loops over such types. go-fuse fails on mode bits, atimes and one TODO of the suite.
+pjdfstest is the 87 files that need no other user, hard link, special file or `chown`, without their loops over such types. go-fuse and NFS fail on mode bits, atimes and one TODO of the suite.
 cgofuse also fails on the mtimes of directories, and on names over 255 bytes, which Windows does not send. Blender's three saves were three versions of one file.
 
 In the guest, each system call switches between two processes. Under load the tests did not end in 280 s until the guest was kept on one core; they then took about 3 minutes.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -179,8 +180,14 @@ func TestWriterContinuesAcrossAPeerRestart(t *testing.T) {
 	writeAt(t, file, "cd", 12)
 	requireContent(t, "01ab456789\x00\x00cd", file)
 	d.Stop()
-	testutil.RequireNoError(t, file.Close())
+	closeFile := sync.OnceValue(file.Close)
+	if isAdapter(adapterNFS) {
+		go closeFile() //nolint:errcheck // The next call has the error. The close waits for the peer.
+	} else {
+		testutil.RequireNoError(t, closeFile())
+	}
 	d.Server = d.Restart()
+	testutil.RequireNoError(t, closeFile())
 	waitForPublished(t, other, "log", "01ab456789\x00\x00cd")
 	testutil.RequireEqual(t, 2, countVersions(t, other, "log"))
 }

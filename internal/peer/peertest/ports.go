@@ -1,9 +1,12 @@
 package peertest
 
 import (
+	"net"
+	"net/netip"
 	"sync"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -20,6 +23,10 @@ var addressPool struct {
 func reserveAddress(t testing.TB) string {
 	addressPool.mutex.Lock()
 	defer addressPool.mutex.Unlock()
+	// A socket of an ended test can still be bound, as in a child process that has not finished its exec.
+	for len(addressPool.free) > 0 && !isBindable(addressPool.free[0]) {
+		addressPool.free = addressPool.free[1:]
+	}
 	if len(addressPool.free) == 0 {
 		endpoint, err := addressPool.loopback.AllocateEndpoint(0)
 		testutil.RequireNoError(t, err)
@@ -33,4 +40,9 @@ func reserveAddress(t testing.TB) string {
 		addressPool.free = append(addressPool.free, address)
 	})
 	return address
+}
+
+func isBindable(address string) bool {
+	_, err := platform.ProbePort(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)))
+	return err == nil
 }
