@@ -38,6 +38,21 @@ The price of batching by cost remains: the median of that hot folder is 180 to 1
 
 The first form of the restart also canceled the slow dials of a starved process at its start. It now needs a link that has failed.
 
+## Results
+
+1,000 peers on 32 cores, 12 s of load, alternately, without a violation. The VM's host was busy, so the same build varies by a factor of five. `2f3eab42` has the changes of the first table, and the last build all of them.
+
+| | `8402b36` | `2f3eab42` | `8402b36`, an hour later | The last build |
+| --- | --- | --- | --- | --- |
+| `shoot-week`, seeds in order: p99, ms | 316; 448 | 507; 221 | 1,613; 463; 639 | 1,745; 1,256; 385 |
+| Its CPU time, s | 218; 208 | 256; 208 | 316; 266; 272 | 303; 299; 253 |
+| `hot-folder`: convergence, s; CPU, s; p99, ms | 5.9; 422; 334, on a quiet host | 12.9; 669; 12,035, on a busy one | 7.9; 498; 355 | 6.0; 487; 780 |
+
+So `hot-folder` converges sooner again, with a higher p99. `shoot-week` is within the noise of `8402b36`, and **not shown to be faster**. Its first second is slower in all five pairs, at 387 to 954 ms against 72 to 275.
+That is when all projects build their trees, and it is the next thing to profile. `three-way` was not repeated at this size.
+
+On five otherwise idle cores, `shoot-week` at 200 peers had a p99 of 202 to 363 ms against 191 to 385, and 28 to 29 s of CPU time against 23 to 28, in three pairs. One pair of `three-way` at 160 peers converged in 3.9 s on both, with 35 s of CPU time against 30.
+
 ## What stands in the way
 
 - **`shoot-week` at 200 edits a second** has a p99 of 6.1 s. It stays below 1.2 s for seven seconds, and then the 32 cores are full: 455 s of CPU time, or 2.9 ms for each delivery, against 384 s that they have during the load.
