@@ -106,6 +106,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Protocol 2, and a certificate without a clock](protocol-2.md)
 - [Shared, distant and relayed links (T30 to T32)](shared-links.md)
 - [Sending on household links](link-controller.md)
+- [Pacing by the capacity, and pauses for edits](link-capacity.md)
 - [Rates, households, NAT entries and faster paths](profiles-and-paths.md)
 
 ## User interfaces

@@ -3,7 +3,7 @@
 ## Problem
 
 At full size, claims arrived in 0.8 s and their content in up to 31 s. The pacer learned a rate only from bulk data and otherwise held edits to 512 KiB/s,
-nothing protected a downlink, and on one link nothing could overtake a 2 MiB chunk. `docs/transport.md` describes what replaced it.
+nothing protected a downlink, and on one link nothing could overtake a 2 MiB chunk. [A later entry](link-capacity.md) replaces the short buffers and pauses of this one, and closes most of its open points.
 
 Figures are from `linkbench` unless they say otherwise: kernel TCP (BBR), three devices behind one emulated 20 Mbit/s link, edits of 4 to 300 kB, and bulk data on all
 links. They are single runs of 25 to 90 s on a machine with a load average of 150 to 650, so a p99 is good to about a factor of 1.5. "Simulated" is `uplink/household_test.go`, which has no TCP.
