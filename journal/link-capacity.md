@@ -31,6 +31,7 @@ Figures are edits' p50, p90 and p99 in ms from single runs of about 30 s on kern
 | 30% loss each way | Most edits unfinished | About 580, 2,700, 9,700; footage 4% |
 | Simulated: 100 ms of jitter; beside another program | 4%; 10% | 92%; 13% |
 
+With fetch's admission of parts, T14 took 16 s beside 14 s for 0.2.0, and T15's backlog got 81% with CUBIC and 85% with BBR.
 On a warm link without footage, the median edit takes 1 to 6 ms more than its delay and its bytes.
 
 ## What the full size showed
@@ -46,6 +47,7 @@ With the first half of this, seed 1 had a p99 of 1.5 s, and 95% of the slowest 1
 | Both, and an edit block that waited 150 ms stops bulk data | 118, 438, 850 | **18%** |
 
 A slow source lost nothing by a pause, because its next block was due later anyway, and all of them resumed in one burst. Each device also kept a floor of its own. The last rule now needs a delay of 1 s.
+In the next run of seed 1, which also had changes to pushing and fetching, keepers behind full slow downlinks had a p99 of 1.1 s instead of 9.1 s, about that of all others.
 
 ## Smaller changes
 
