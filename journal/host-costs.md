@@ -77,6 +77,7 @@ The simulation has no delays, and missed two faults that real processes showed:
 - `pool-fill` fell to 93.5%, with 3.23 copies of each file. When a host's weight changed, others repeated the small copies that it had not announced.
   Those are now at most 1/1024 of its capacity, which gave 99.9% and 3.00 (one run).
 - A repair among 40 hosts had not ended after 43 s. I assume that the few open hosts took all of it, so a repair now ignores the weight.
+  The next run, on another machine, took 22.5 s, which is 1.87 times what the holders' uplinks need. Its fullest host was still at 99.8%, in a pool that was 80% full.
 
 For large files, a host cancels its reservation if enough better ranked ones exist. `pool-repair-8` then had 3.00 copies, and received 1.00 bytes for each lost one.
 
