@@ -66,7 +66,7 @@ The first run with slots (600 peers, seed 1) left a clip's first copy at 65 and 
 
 - **One move for each part, and a slot for every silent source.** That ended the cancels above, but in `cooperative` three relayed sources at 60 kB/s then held a keeper's slots, and its last part stayed on one for 43 s.
   Seed 2 went from 80 to 124 s. A lagging source now counts a quarter unless the downlink is full, and a lone reply may move again, which gave 80 s. Seed 1 had the same stragglers at 93 s,
-  so a lagging reply also moves while the downlink has room.
+  so a lagging reply also moves while the downlink has room. With both, it took 64 s.
 - A slot that was granted at one priority and filled at a lower one looked free, so eight clients were admitted at once.
 
 ## What is next
