@@ -41,6 +41,7 @@ pjdfstest is the 87 files that need no other user, hard link, special file or `c
 cgofuse also fails on the mtimes of directories, and on names over 255 bytes, which Windows does not send. Blender's three saves were three versions of one file.
 
 In the guest, each system call switches between two processes. Under load the tests did not end in 280 s until the guest was kept on one core; they then took about 3 minutes.
+With two tests at once, 1 of 11 runs hung with a child that never finished its exec, probably in the flush of the other test's open file. They now run one at a time.
 
 ## Not tested, and next
 

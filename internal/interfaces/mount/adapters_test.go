@@ -91,7 +91,8 @@ func runInGuest() error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	command := executable + " -test.parallel=2"
+	// The exec of a child flushes the files that another test has open, and waits for a peer which that has stopped.
+	command := executable + " -test.parallel=1"
 	for _, argument := range os.Args[1:] {
 		if !strings.HasPrefix(argument, "-test.testlogfile") {
 			command += " '" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
