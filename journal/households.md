@@ -27,7 +27,7 @@ The script's seed 1 gave release 0.2.0 a p99 of 16 to 31 s, and this seed 1 gave
 
 ## Each step
 
-Times are in seconds: half, 90% and, for edits, 99%. Every row is one run. Some ended 150 s (seed 2: 60 s) after the last restart, to save time, so *open* there means later than that.
+Times are in seconds: half, 90% and, for edits, 99%. Every row is one run. Some ended 150 s (seed 2: 60 s; the last four: 100, 15, 250 and 15 s) after the last restart, to save time, so *open* there means later than that.
 The steps differ in several commits and in their VMs, so a row gives the gain of a group of changes. [The scheduler's entry](transfer-scheduler.md) has each rule by itself.
 
 | Commit | New in it | Edit | Save, 99% | Clip's first copy | On three hosts | Household has footage | Author's copies; bytes per useful byte | Host: CPU, links, control kB per edit |
@@ -40,6 +40,10 @@ The steps differ in several commits and in their VMs, so a row gives the gain of
 | `f6a22804`* | An edit pauses its household's bulk; nearby parents; a busy seeder | 0.16, 0.45, 1.33 | 0.43 | 56, 133 | 124, 181 | 195, 280 | 1.22; 1.14 | 13%, 48, 231 |
 | `db145caf` | Pauses in both directions, hosts as parents, fewer pulls | 0.19, 0.53, 4.9 | 0.35 | 66, 146 | 129, 186 | 212, 288 | 1.21; 1.15 | 13%, 50, 255 |
 | `db145caf`, seed 2 | | 0.17, 0.38, 0.73 | 0.22 | 50, 114 | 114, 175 | 179, open | 1.17; 1.17 | 12%, 47, 236 |
+| `3b4ad227`* | Late parents, repair in the tree, shortcuts between hubs, slots for parts, a new link controller | 0.16, 0.43, 1.51 | 0.26 | 65, 136 | 135, 184 | 190, open | 1.17; 1.17 | 13%, 48, 256 |
+| `3b4ad227`*, without shortcuts | | 0.18, 0.44, 0.87 | 0.30 | 70, open | 125, open | open | | 13%, 45, 242 |
+| `fc1c3b69`* | No moves or early pulls behind a full downlink; one count of sources for a household | 0.157, 0.41, 1.04 | 0.38 | 45, 108 | 108, 172 | 167, 237 | 1.16; 1.11 | 13%, 45, 162 |
+| `fc1c3b69`*, seed 3 | | 0.166, 0.48, 0.98 | 0.16 | 34, open | 90, open | open | | 13%, 48, 193 |
 
 Why the last ones were last, in each:
 
@@ -55,31 +59,44 @@ Why the last ones were last, in each:
 6. **`db145caf`**, on the same VMs. The root of the largest project's tree ran on a VM that lost 55 to 70% of its CPU time from 8 to 40 s. It still answered, so no child left it, and edits behind it took up to 11 s.
    That project had 98% of the slowest 1%. From 50 s on, the p99 of each 10 s was 1.1 to 2.4 s. So this run cannot say what the commit itself gained or lost.
 7. **Seed 2**, on the same VMs, met the goal for the p99. 93% of its slowest 1% were over 64 kB, and 43% went to full slow downlinks. The seed matters more than any late commit did, so compare equal seeds.
+8. **`3b4ad227`.** No forwarder delayed its subtree. Five slow households with full downlinks had 95% of the slowest 1%. The worst needs 4.5 Mbit/s for edits, and its link delivered 20, but only 10 as completed transfers.
+   Up to 29 sources sent at once, 89 of 161 requests for footage were canceled after 2 to 16 s, and round trips reached 2 s. Without shortcuts, on the same VMs, that household was fine and another collapsed for 30 s. So that state decided the p99 of both runs, and only their medians compare.
+9. **`fc1c3b69`**, on other VMs, whose hosts took only 7% of the CPU time. No household collapsed. 69% of the slowest 1% involved a saturated machine, and in 41% the longest stage was the local save.
+   One edit of the project of all members had 30% of them: its save took 1.0 s beside that of a clip, on a VM that lost half of its CPU time. With seed 3, 30% began in one household that was uploading footage.
 
 ## Where the time goes
 
-This is `db145caf` with seed 1, the only run in which everything converged before the run ended. That took 282 s after the last restart.
+This is `fc1c3b69` with seed 1. Everything converged 247 s after the last restart.
 
 | Seconds | Half | 90% | 99% | Last | Limit |
 | --- | --- | --- | --- | --- | --- |
-| An edit, on each keeper (145,684 samples) | 0.19 | 0.53 | 4.9 | 35 | 0.04, 0.10, 0.15, 0.19 |
-| Its local save | 0.01 | 0.05 | 0.35 | 34 | |
-| It is on three hosts | 0.21 | 1.9 | 4.0 | 43 | |
-| A clip's first copy (137 clips) | 66 | 146 | 174 | 184 | 18, 47, 74, 80 |
-| It is on three hosts, from the first clip | 129 | 186 | 222 | 226 | 72, 121, 123, 125 |
-| A household has its footage (53) | 212 | 288 | 417 | 417 | 121, 123, 243, 243 |
+| An edit, on each keeper (145,913 samples) | 0.157 | 0.41 | 1.04 | 6.4 | 0.04, 0.10, 0.15, 0.19 |
+| Its local save | 0.01 | 0.03 | 0.38 | 5.5 | |
+| It is on three hosts | 0.17 | 1.9 | 4.7 | 85 | |
+| A clip's first copy (137 clips) | 45 | 108 | 154 | 159 | 18, 47, 74, 80 |
+| It is on three hosts, from the first clip | 108 | 172 | 204 | 204 | 72, 121, 123, 125 |
+| A household has its footage (53) | 167 | 237 | 345 | 345 | 121, 123, 243, 243 |
 
 [The report's page](../docs/cluster-report.md#households) says how the limits are counted. They leave out the edits, which take up to 40% of a slow downlink.
-During the footage, the machines computed for 34% of the time, lost 15% to their hosts and were idle for 52%. Disks were 2% busy. The slow links were full 16% of the time upward and 18% downward.
-An edit spent 7% of its time in the save, 22% until its claim was applied, 13% until the first copy outside its household, 56% until the keeper's household had it, and 3% on the LAN.
+During the footage, the machines computed for 37% of the time, lost 7% to their hosts and were idle for 56%. Disks were 2% busy. The slow links were full 20% of the time upward and 28% downward.
+An edit spent 9% of its time in the save, 35% until its claim was applied, 18% until the first copy outside its household, 36% until the keeper's household had it, and 2% on the LAN.
 
-The peers mostly wait, so what stands in the way is coordination:
+The debug logs give each hop. The median path has three outside a LAN, with 28 to 38 ms of delay in all. Beyond that delay, until the last block:
 
-- **The p99.** A forwarder that is slow but alive keeps its children, and a household that is full in both directions starves its pushes.
-- **The slowest saves** were queued by the runner, behind the same author's clips, on a saturated machine. One client's requests in a project run in order.
-- **First copies.** Authors sent at 70 to 85% of their uplinks, and 1.2 copies. The limit assumes 100% and one, while the schedule saves 11% faster than even that.
-- **The last households** mostly have slow links, which also carry their edits, and two of the last four upload footage as well.
-- **Two violations of P5.** A laptop that came back got its missed edits 110 to 170 s later, behind its footage. No answer was wrong in 4,288 listings and 61,557 files.
+| Milliseconds: half, 90% | Up to 16 kB | Up to 64 kB | Up to 300 kB |
+| --- | --- | --- | --- |
+| From the scheduled save to the push | 4, 31 | 5, 27 | 10, 53 |
+| From 20 to 500 Mbit/s | 11, 52 | 28, 78 | 93, 209 |
+| From 500 to 20 Mbit/s | 18, 71 | 32, 102 | 75, 231 |
+| From the last block until it is readable | 3, 16 | 3, 15 | 4, 21 |
+
+What stands in the way:
+
+- **The median.** The limit assumes one hop, and a tree of slow authors needs three. [A model of this tree](push-tree.md#the-shape-of-the-tree) gives 100 ms, and a p99 of 246 ms. The slow first and last hops add most of the rest.
+- **The p99.** It is 0.86 s among the samples on machines that were not saturated. An edit's save takes 1 to 4 s beside the save of a clip on two full cores, also in another project. In the same project, the runner queues it behind the clip.
+  One edit of the project of all members is 0.3% of the samples, so three unlucky ones set the p99.
+- **The last households** have slow downlinks that stayed full of footage and edits.
+- **One violation of P5.** A laptop that came back got 21 replaced versions about 115 s later, since those rank behind the footage of its other project. No answer was wrong in 4,288 listings and 61,643 files.
 
 ## Beyond the default load
 
@@ -89,6 +106,7 @@ These runs ended 30 s after the last restart, so they say nothing about footage.
 | --- | --- | --- | --- | --- |
 | `1eb5c136`* | A document of 1 to 3 MB every 2 s | 0.21, 0.66, 4.0 | 0.33 | A document minus its upload: 1.9, 7.0, 21. 49 followers' reads: 3.2, 6.7, 12. 82% of the slowest 1% were behind full slow downlinks. |
 | `f77e96cb`* | 80 edits a second | 0.30, 2.5, 28 | 0.79 | The household that needs 16 of its 20 Mbit/s for edits had a median of 7.6 s. The overload stayed local. |
+| `fc1c3b69`* | 80 edits a second; ended after 15 s | 0.24, 0.83, 3.8 | 1.00 | Two households had 57% of the slowest 1%, and 67% involved a saturated machine. Links stayed at 31 for each peer. |
 | `f6a22804`* | 80% of the peers behind NAT | 0.18, 0.49, 1.71 | 0.20 | 0.6% of the links were relayed. These routers keep ports, so hole punching works. |
 | `86fcf8d1` | 200 edits a second | 8.1, open, open | Open; 3.6 at 90% | The whole mesh collapsed as in step 2: 110 links for each peer, machines 88% busy or stolen, 1,071 saves unsent. One peer had 158 goroutines waiting to extend a search for holders. |
 
@@ -109,6 +127,25 @@ TCP segmentation offload stays on, except with `--loss`. The default buffer is 5
 Below 600 peers, a linear scale would leave the largest crew 15 members and its busiest link a third of the edits. Keeping the full rate would give each peer several times as many.
 With the square root, 150 peers receive about 2.2 edits a second each, against 1.65 at full size.
 
+## Hard cases on one machine
+
+Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s on five cores and buffers of 50 ms. Up to 9% of the packets were over 10 ms late, so the times show directions. A lost household that is a hub is part of each.
+
+| Case | Edit | Notes |
+| --- | --- | --- |
+| The default | 0.14, 0.41, 1.5 | The tail was one edit that the lost hub swallowed, which led to [two fixes](push-tree.md#wrong-guesses-and-failures). |
+| Each hub in turn runs for 4% of the time; no other faults | 0.16, 0.51, 1.1 | |
+| No mDNS | 0.21, 0.63, 1.2 | |
+| 80% behind NAT | 0.13, 0.40, 1.3 | Few links were relayed, so this hardly tests relays that fail. |
+| Only slow links | 0.24, 0.74, 1.4 | |
+| 5% loss | 0.47, 1.5, 5.7 | It converged in 63 s. |
+| 30% loss, 40 peers, no footage | 1.5, 6.3, 22 | It did not converge in 90 s. Half of the edits were pulled. |
+| 100 Mbit/s down, with documents | 0.18, 0.68, 2.8 | A document minus its upload: 1.0, 18, 19. With 20 Mbit/s down, later: 2.4, 10, 12. Children left the few fast keepers too readily, and now wait 3 s more; that was not measured again. |
+| Five followers read a clip of 50 MB that is still on its author; nine peers | 0.12, 0.25, 0.56 | All had it after 38 s, where the link needs 20. The author sent 1.86 copies, its edits included. |
+| Author and keeper are never awake together; six peers | | The keeper got 200 kB from a host if the author stayed awake for 3 s or 1 s, but not for 0.4 s. |
+
+150 peers for 30 s, on ten cores, had no violation, but 11% of their packets were late.
+
 ## Wrong guesses and failures
 
 - A run failed to start on 3 of 140 machines, because the previous run's cables outlasted it while the kernel retransmitted on closed sockets. The router now removes them.
@@ -120,7 +157,8 @@ With the square root, 150 peers receive about 2.2 edits a second each, against 1
 
 ## Next
 
-- Let a child leave a parent whose pushes are late, bound the search for holders under overload, and rank missed edits before footage.
-- The report has no hop counts, because events do not name a source. `serve --log-level debug` does: joining `push arrived` and `request was answered` by root gave each path. Crews had 2 to 4 hops, and the project of all members 5 to 7.
+- Let a small save pass an import on a busy processor, and rank small replaced versions before footage.
+- Run documents and 200 edits a second again. Rate probes on the VMs gave one 20 Mbit/s household 16 MiB/s, which makes it a hub, and a third of those with 500 Mbit/s no more than that.
+- The report has no hop counts, because events do not name a source. `serve --log-level debug` does: joining `pushing an edit`, `push arrived` and `request was answered` by root gives each path.
 - The mesh dials 200 links a second, and each fast laptop that is down about 350 times. The founder has over 400 links. Both cost packets, and are most of what remains of the hosts' goals.
-- 2,400 peers, packet loss, households without mDNS and seeds beyond 2 have not run on many machines. Four cores for each household would separate the product from the tunnels.
+- 2,400 peers, packet loss, households without mDNS and seeds beyond 3 have not run on many machines. Four cores for each household would separate the product from the tunnels.

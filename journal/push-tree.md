@@ -50,5 +50,6 @@ The shortcuts only replace edges of the tree, and each block lists which. A host
 - The check for a silent parent ended once the parent was heard after the edit, although the edit was still in transit. The loss of a hub's household was then noticed after 1.8 s, and its children tried that household's next device for 0.7 s more.
 - A device with a full downlink left a hub for a parent on 20 Mbit/s, and stayed there for a minute. It now returns if that one is late too.
 - At first a device could not see that its own downlink was full. At full size, one such household changed parents and pulled about 800 edits in 100 s, of which 460 were canceled when their push began. Each pull added a sender to a link that already dropped packets.
+- With documents, 60 peers left a parent 45 times in 30 s, often for a slow one. Such a move, and a return, now needs complaints for 3 s.
 - Warming TCP on new edges was not built. Only the first large edit on a link pays for slow start, 100 ms at a round trip of 70 ms and 230 ms at 150 ms, and those were under 2% of the hops.
 - Pushing before the author's fsync was not built either. From the scheduled save to the push took a median of 5 to 10 ms at full size, hashing included, which bounds the gain at 4%. A disk with a slow fsync would gain more.

@@ -94,8 +94,4 @@ The package has 6,500 lines, where the old one had 5,700 and the aim was fewer. 
 
 - [Part admission](part-admission.md) has since restored the rate among equal links, and bounded the search for holders under overload.
 - The slowest edits at full size are pushes that crawl on their last hop, while bulk data shares that downlink or the machine has no CPU time left. That is in the transport's windows.
-- Followers pull, also for a folder that covers the whole project. They could subscribe as leaves.
-- A crew with only slow links could use a fast host as its root.
-- A push cannot be canceled, so an overloaded device that pulls may get the body twice. A canceled reply loses the part of its chunk that has arrived.
-- An edit is pushed only after the author's fsync, and without its claim.
-- A copy of a file that the keepers already have is pushed again, up to 3 MiB.
+- [The push tree's entry](push-tree.md) continues this one for edits.
