@@ -129,7 +129,7 @@ With the square root, 150 peers receive about 2.2 edits a second each, against 1
 
 ## Hard cases on one machine
 
-Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s on five cores and buffers of 50 ms. Up to 9% of the packets were over 10 ms late, so the times show directions. A lost household that is a hub is part of each.
+Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s on five cores and buffers of 50 ms. Up to 9% of the packets were over 10 ms late, so the times show directions. In the generated schedules with faults, the lost household is a hub.
 
 | Case | Edit | Notes |
 | --- | --- | --- |

@@ -94,4 +94,5 @@ The package has 6,500 lines, where the old one had 5,700 and the aim was fewer. 
 
 - [Part admission](part-admission.md) has since restored the rate among equal links, and bounded the search for holders under overload.
 - The slowest edits at full size are pushes that crawl on their last hop, while bulk data shares that downlink or the machine has no CPU time left. That is in the transport's windows.
+- A canceled reply loses the part of its chunk that has arrived.
 - [The push tree's entry](push-tree.md) continues this one for edits.
