@@ -42,6 +42,7 @@ cgofuse also fails on the mtimes of directories, and on names over 255 bytes, wh
 
 In the guest, each system call switches between two processes. Under load the tests did not end in 280 s until the guest was kept on one core; they then took about 3 minutes.
 With two tests at once, 1 of 11 runs hung with a child that never finished its exec, probably in the flush of the other test's open file. They now run one at a time.
+Four such runs passed. An earlier one, among 12 guests at a load over 140, failed, and its log was overwritten: the cause is unknown.
 
 ## Not tested, and next
 
