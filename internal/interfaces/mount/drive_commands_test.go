@@ -114,6 +114,10 @@ func TestRestoredJournalPublishesNoSaveAgain(t *testing.T) {
 	testutil.RequireNoError(t, open.Close())
 	_, err := d.WaitUntilSynced(t.Context(), apitype.WaitRequest{})
 	testutil.RequireNoError(t, err)
+	other.SyncProjects() // Its write would otherwise be concurrent with the drive's.
+	entry, err := other.GetEntry(t.Context(), "film/replaced", client.ListOptions{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, clipSize, entry.Size)
 	other.WriteFile("film/replaced", "later")
 	for _, name := range []string{"deleted", "new"} {
 		_, err := other.Delete(t.Context(), "film/"+name, client.DeleteOptions{})
