@@ -166,13 +166,17 @@ func (g *actionGroup) checkSavesSurvive() {
 	}
 }
 
-// mayBeReplacedWithNotice reports a save without the edit whose peer could not observe the reads before it, and has said so
-// in the log. Such a save stands.
+// mayBeReplacedWithNotice reports a save without the edit whose peer could not observe the reads before it, and whose
+// notice in the log names a version with the edit. Such a save stands.
 func (g *actionGroup) mayBeReplacedWithNotice(save *history.Action) bool {
-	notices := g.listSuccessful(history.ActionListNotices)
+	hasNotice := map[int]bool{}
+	for _, listing := range g.listSuccessful(history.ActionListNotices) {
+		for _, notice := range listing.Notices {
+			hasNotice[notice.Author] = hasNotice[notice.Author] || slices.Contains(notice.ReplacedEdits, save.Ref)
+		}
+	}
 	return slices.ContainsFunc(g.listEditorSaves(), func(other *history.Action) bool {
-		hasNotice := slices.ContainsFunc(notices, func(listing *history.Action) bool { return slices.Contains(listing.Devices, other.Peer) })
-		return hasNotice && other.End >= save.Start && !slices.Contains(other.Edits, save.Ref) &&
+		return hasNotice[other.Peer] && other.End >= save.Start && !slices.Contains(other.Edits, save.Ref) &&
 			g.wasStopped(other.Peer, other.Start.Add(-publicationDelay), other.End.Add(publicationDelay))
 	})
 }

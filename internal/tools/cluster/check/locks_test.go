@@ -31,14 +31,14 @@ func TestLocksAndStaleSaves(t *testing.T) {
 			r.listLocks(locks...)
 		}
 	}
-	replaceEdit := func(noticeAuthor int, faults ...schedule.Operation) func(*actionRecorder) {
+	replaceEdit := func(noticeAuthor int, replacedEdit string, faults ...schedule.Operation) func(*actionRecorder) {
 		return func(r *actionRecorder) {
 			r.addAction(history.ActionSaveInPlace, 0, "a").Ref = "lost"
 			r.addFaults(1, faults[0])
 			r.addAction(history.ActionSaveByRename, 1, "a").Ref = "kept"
 			r.addFaults(1, faults[1])
 			r.startPhase(history.PhaseAudit)
-			r.addAction(history.ActionListNotices, 0, "", noticeAuthor)
+			r.addAction(history.ActionListNotices, 0, "").Notices = []history.Notice{{Author: noticeAuthor, ReplacedEdits: []string{replacedEdit}}}
 			r.addAction(history.ActionScanLocal, 0, "").Edits = []string{"kept"}
 			r.addAction(history.ActionScanLocal, 1, "").Edits = []string{"kept"}
 		}
@@ -63,8 +63,9 @@ func TestLocksAndStaleSaves(t *testing.T) {
 	})
 	// These scenarios record their own audit.
 	runActionScenarios(t, schedule.FeatureLocks, []int{0, 1}, history.ActionLoadLocal, history.ActionScanLocal, []actionScenario{
-		{"stale save on a stopped peer has a notice", "", replaceEdit(1, schedule.Kill, schedule.Restart), nil},
-		{"stale save on a stopped peer has no notice", Locks, replaceEdit(0, schedule.Kill, schedule.Restart), nil},
-		{"stale save on a paused peer", Locks, replaceEdit(1, schedule.Pause, schedule.Resume), nil},
+		{"stale save on a stopped peer has a notice", "", replaceEdit(1, "lost", schedule.Kill, schedule.Restart), nil},
+		{"stale save on a stopped peer has no notice", Locks, replaceEdit(0, "lost", schedule.Kill, schedule.Restart), nil},
+		{"notice names a version without the edit", Locks, replaceEdit(1, "other", schedule.Kill, schedule.Restart), nil},
+		{"stale save on a paused peer", Locks, replaceEdit(1, "lost", schedule.Pause, schedule.Resume), nil},
 	})
 }

@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
@@ -27,6 +29,8 @@ const (
 	// projectFileName is the binary file that each actor's editor keeps in memory, and saves without a lock.
 	projectFileName = "cut.bin"
 	editsPrefix     = "\x00edits"
+	// replacedVersionTimeout bounds the wait for a version that a notice names.
+	replacedVersionTimeout = 5 * time.Second
 )
 
 // locker takes locks through the API, and runs an editor on a synced folder of the same project.
@@ -161,14 +165,32 @@ func (l *locker) listNotices(ctx context.Context, action *history.Action) error 
 	for query := (client.LogQuery{}); ; {
 		page, err := l.peer.Client().GetLog(ctx, l.project, query)
 		for _, change := range page.Changes {
-			if change.StaleSave != nil {
-				action.Devices = append(action.Devices, l.peerIndexes[change.AuthorName])
+			if change.StaleSave == nil {
+				continue
 			}
+			edits, err := l.readEdits(ctx, change.StaleSave.Path, change.StaleSave.Replaced)
+			if err != nil {
+				return err
+			}
+			action.Notices = append(action.Notices, history.Notice{Author: l.peerIndexes[change.AuthorName], ReplacedEdits: edits})
 		}
 		if query.Cursor = page.NextCursor; query.Cursor == "" || err != nil {
 			return err
 		}
 	}
+}
+
+func (l *locker) readEdits(ctx context.Context, remotePath, version string) ([]string, error) {
+	file, err := l.peer.Client().OpenFile(ctx, remotePath, client.ReadOptions{Version: version, Wait: replacedVersionTimeout})
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	return decodeEdits(content)
 }
 
 // auditLocks reads the folder's files only now, because any read counts as an editor's.

@@ -137,6 +137,7 @@ type Action struct {
 	// IsConfirmed reports that other devices agreed to a lock. Locks is keyed by path.
 	IsConfirmed bool            `json:"confirmed,omitempty"`
 	Locks       map[string]Lock `json:"locks,omitempty"`
+	Notices     []Notice        `json:"notices,omitempty"`
 	// Edits are those of an editor's buffer, or of all files of a scanned folder.
 	Edits []string `json:"edits,omitempty"`
 	// Files maps each path to the SHA-256 of the bytes that were read, or to "" if the file is incomplete.

@@ -9,7 +9,7 @@ const (
 	ActionSaveLocked ActionKind = "save_locked"
 	// ActionListLocks has the project's locks in Locks.
 	ActionListLocks ActionKind = "list_locks"
-	// ActionListNotices has in Devices the authors of the saves that the log marks as possibly stale.
+	// ActionListNotices has in Notices the saves that the log marks as possibly stale.
 	ActionListNotices ActionKind = "list_notices"
 	// ActionLoadLocal reads a file of a synced folder into an editor's buffer.
 	ActionLoadLocal ActionKind = "load_local"
@@ -17,6 +17,13 @@ const (
 	ActionSaveByRename ActionKind = "save_by_rename"
 	ActionSaveInPlace  ActionKind = "save_in_place"
 )
+
+// Notice is a save that the log marks as possibly stale.
+type Notice struct {
+	Author int `json:"author"`
+	// ReplacedEdits are those of the version that the notice names as replaced.
+	ReplacedEdits []string `json:"replaced_edits"`
+}
 
 // Lock is the lock of one file as a peer lists it.
 type Lock struct {
