@@ -1,7 +1,6 @@
 package peer_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,9 +51,5 @@ func TestSaveOnADeviceWithOnlyItsKeysKeepsAProjectPrivate(t *testing.T) {
 	testutil.RequireEqual(t, false, server.Catalog().IsValidAuthor(outsider, project))
 	_, isShared, err := laptop.Store().ForProject(open).Stat(root.Ref)
 	testutil.RequireNoError(t, err)
-	var violation error
-	if isShared {
-		violation = errors.New("the laptop supplies the private file to a claim of an open project")
-	}
-	testutil.ExpectFailure(t, violation)
+	testutil.RequireEqual(t, false, isShared)
 }

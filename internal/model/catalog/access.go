@@ -146,12 +146,20 @@ func (c *Catalog) WasEverPrivate(id claim.ProjectID) bool {
 	return c.projects[id].getAccessTable().wasPrivate
 }
 
-// WasCreatedOpen reports whether a project is known to have been created as an open one, or this device has taken it for one.
+// WasCreatedOpen reports whether a project is known to have been created as an open one.
 func (c *Catalog) WasCreatedOpen(id claim.ProjectID) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	entry := c.projects[id]
-	return entry != nil && (entry.wasTakenForOpen || entry.access.wasCreatedOpen || entry.hasOpenCreation())
+	return entry != nil && (entry.access.wasCreatedOpen || entry.hasOpenCreation())
+}
+
+// WasSubscribedUnsynced reports whether this device has subscribed to a project without knowing whether it is private.
+func (c *Catalog) WasSubscribedUnsynced(id claim.ProjectID) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	entry := c.projects[id]
+	return entry != nil && (entry.wasSubscribedUnsynced || !entry.exists)
 }
 
 // SetTime sets the time by which grants expire, and reports whether any has an expiry. The caller then repeats the call.

@@ -162,6 +162,6 @@ func TestSaveWithoutTheCatalogDoesNotShowThatAProjectWasOpen(t *testing.T) {
 		testutil.RequireEqual(t, true, view.IsPrivate(id))
 		testutil.RequireEqual(t, !isCreatedPrivate, view.WasCreatedOpen(id))
 		testutil.RequireEqual(t, !isCreatedPrivate, view.IsValidAuthor(other.Device, id))
-		testutil.RequireEqual(t, true, m.newSyncedCatalog(wiped).WasCreatedOpen(id)) // Its save is in the open scope.
+		testutil.RequireEqual(t, []bool{false, true}, []bool{view.WasSubscribedUnsynced(id), m.newSyncedCatalog(wiped).WasSubscribedUnsynced(id)})
 	}
 }

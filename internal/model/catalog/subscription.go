@@ -42,9 +42,9 @@ type project struct {
 	// exists is false while all subscriptions are provisional.
 	exists        bool
 	subscriptions map[*device]subscription
-	// wasTakenForOpen is set if this device has used the project without knowing whether it is private.
-	wasTakenForOpen bool
-	settings        accessSettings
+	// wasSubscribedUnsynced is set if this device has used the project without knowing whether it is private.
+	wasSubscribedUnsynced bool
+	settings              accessSettings
 	// access is the result of settings, unless needsEvaluation is set.
 	access          accessTable
 	needsEvaluation bool
@@ -143,7 +143,7 @@ func (c *Catalog) setSubscription(author *device, timestamp int64, operation cla
 	if isCurrent = !isSet || updated.isAfter(previous); !isCurrent {
 		updated = previous
 	}
-	entry.wasTakenForOpen = entry.wasTakenForOpen || (author == c.self && operation.Key == keySubscribeUnsynced)
+	entry.wasSubscribedUnsynced = entry.wasSubscribedUnsynced || (author == c.self && operation.Key == keySubscribeUnsynced)
 	updated.hasCreated = previous.hasCreated || operation.Key == keySubscribe
 	entry.subscriptions[author] = updated
 	return id, isCurrent, isCreated
