@@ -47,6 +47,7 @@ func (p *Peer) startRetention() {
 		MinCopies:     p.config.MinCopies, CacheBytes: p.config.CacheBytes, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
 		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
 		MayHaveLostClaims: p.replication.MayHaveLostClaims,
+		DiscardLastClaims: p.catchUp.DiscardLastClaims,
 		SetModeIf:         p.setModeIf,
 		FollowAfterDrop:   p.followAfterDrop,
 		Recovery:          p.recovery,

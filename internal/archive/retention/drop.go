@@ -227,6 +227,11 @@ func (e *eviction) removeClaims(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	if e.discards && s.getOwnRole(e.project) != catalog.RoleWrite {
+		if err := s.options.DiscardLastClaims(e.project); err != nil {
+			return err
+		}
+	}
 	return s.collector.freeClaims(ctx, completeness.ClaimRemoval{
 		Project:      e.project,
 		IsConfirmed:  func(ref blob.Ref) (bool, error) { return e.claims.containsVersion(newClaimKey(ref)) },

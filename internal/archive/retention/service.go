@@ -38,6 +38,8 @@ type Options struct {
 	SetModeIf func(ctx context.Context, name string, mode catalog.Mode, check func() error) error
 	// ForgetProject durably makes a later subscription catch up. It returns errcode.Conflict for a subscribed project.
 	ForgetProject func(claim.ProjectID) error
+	// DiscardLastClaims durably lets a later subscription catch up without the claims that this device had.
+	DiscardLastClaims func(claim.ProjectID) error
 	// CheckClaims returns errcode.CatchingUp if the store may hold content whose claims it has lost.
 	CheckClaims func(context.Context) error
 	// MayHaveLostClaims reports whether the store may hold content of a project without its claims.

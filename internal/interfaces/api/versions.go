@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 )
 
@@ -78,7 +79,7 @@ func (s *Server) revertDevice(call *call, request apitype.RevertRequest) (total 
 		}
 	}
 	if len(request.Projects) == 0 {
-		failures = append(failures, s.checkAllSubscribed())
+		failures = append(failures, s.checkAllSubscribed(device.ID))
 	}
 	if err := errors.Join(failures...); err != nil {
 		return total, fmt.Errorf("the revert is incomplete after %d changes: %w", total.ChangedCount, err)
@@ -86,18 +87,25 @@ func (s *Server) revertDevice(call *call, request apitype.RevertRequest) (total 
 	return total, nil
 }
 
-// checkAllSubscribed names the projects that this device cannot revert. Any member can write to any project.
-func (s *Server) checkAllSubscribed() error {
-	var names []string
+// checkAllSubscribed names the projects that this device cannot revert, among those in which device can have claims.
+func (s *Server) checkAllSubscribed(device claim.DeviceID) (err error) {
+	var unsubscribed, forbidden []string
 	for _, project := range s.peer.Catalog().ListProjects() {
-		if project.Mode == catalog.ModeNone {
-			names = append(names, project.Name)
+		switch {
+		case project.Mode != catalog.ModeNone || !s.peer.Catalog().IsValidAuthor(device, project.ID):
+		case project.Role == catalog.RoleWrite:
+			unsubscribed = append(unsubscribed, project.Name)
+		default:
+			forbidden = append(forbidden, project.Name)
 		}
 	}
-	if len(names) == 0 {
-		return nil
+	if len(unsubscribed) > 0 {
+		err = errcode.NotSubscribed.Errorf(`this device does not subscribe to the projects %q; run "pmesh project follow" for them, then revert again`, unsubscribed)
 	}
-	return errcode.NotSubscribed.Errorf(`this device does not subscribe to the projects %q; run "pmesh project follow" for them, then revert again`, names)
+	if len(forbidden) > 0 {
+		err = errors.Join(err, errcode.Forbidden.Errorf("this device has no write access to the projects %q; revert again on a device that has it", forbidden))
+	}
+	return err
 }
 
 func (s *Server) listHistory(call *call) (apitype.History, error) {

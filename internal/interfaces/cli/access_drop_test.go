@@ -3,7 +3,6 @@
 package cli_test
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -86,9 +85,17 @@ func TestDiscardedWorkLeavesNoGapAfterANewGrant(t *testing.T) {
 	editor.waitForRole("film", apitype.RoleWrite)
 	editor.requireSuccess("project", "keep", "film")
 	editor.requireSuccess("wait")
-	var violation error
 	if _, stdout, _ := editor.runCommand("status"); strings.Contains(stdout, "has a gap") {
-		violation = errors.New("status warns of a gap, although the missing claim was discarded on request")
+		t.Fatalf("expected no gap, because the missing claim was discarded on request; actual status:\n%s", stdout)
 	}
-	testutil.ExpectFailure(t, violation)
+}
+
+func TestRevertNamesOnlyProjectsThatTheDeviceCouldWrite(t *testing.T) {
+	administrator, editor := startAdministratorAndEditor(t)
+	administrator.requireSuccess("project", "create", "sources", "--private")
+	editor.waitForRole("sources", apitype.RoleNone)
+	administratorName := decodeResult[apitype.Status](administrator, "status").DeviceName
+	editorName := decodeResult[apitype.Status](editor, "status").DeviceName
+	editor.requireSuccess("device", "revert", editorName, "--since", "1h")
+	editor.requireNotices(1, []string{`no write access to the projects ["sources"]`}, "device", "revert", administratorName, "--since", "1h")
 }

@@ -66,7 +66,7 @@ func describeHealth(summary apitype.HealthSummary) string {
 
 func addHealthRows(rows table, projects []apitype.ProjectHealth) {
 	if len(projects) == 0 {
-		rows.addRow("The mesh has no projects.")
+		rows.addRow("The mesh has no projects that this member has access to.")
 		return
 	}
 	rows.addRow("PROJECT", "STATE", "COPIES", "VERSIONS", "SIZE", "SHORT", "HOSTS", "KEEPERS")

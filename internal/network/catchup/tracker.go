@@ -213,6 +213,18 @@ func (t *Tracker) ForgetProjects(ids ...claim.ProjectID) error {
 	return t.saveWithoutSupport(ids...)
 }
 
+// DiscardLastClaims removes a project from the record and closes its gap, because the user has discarded its claims.
+func (t *Tracker) DiscardLastClaims(id claim.ProjectID) error {
+	t.updateProjects([]claim.ProjectID{id}, func(project *projectState) {
+		delete(t.record, id)
+		project.Missing = nil
+	})
+	if err := t.saveRecord(true); err != nil {
+		return err
+	}
+	return t.saveState()
+}
+
 // HasLostDevices reports whether the device has lost all knowledge of the other devices, and has met none since.
 func (t *Tracker) HasLostDevices() bool {
 	t.mutex.Lock()
