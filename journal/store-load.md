@@ -26,4 +26,4 @@ An earlier variant damaged only blobs that another peer had, and saved damaged v
 | Original, without bit rot | The same | 42001 | 1 of 1 |
 | Copy, all faults | d61daeb | 44001 to 44020 | 20 of 20. 14 needed no excuse, 2 had latent damage and 4 a damaged last copy. |
 | Original, without bit rot | d61daeb | 45001 to 45020 | 18 of 20. Both others were "damage without bit rot". None lost a version. The copy's excuse for that has never been exercised. |
-| Original, without bit rot, 45 s, a third on XFS with chunks of 512 KiB | With scopes, added disks and fillers | 7101 to 7120 | 19 of 20. In 7115, two keepers lacked 5 and 13 versions in the end, and those that `verify` named first were of one bundle. An index rebuild did not help. The other two keepers were `synced`, possibly by evictions. Every acknowledged file was readable. That run kept no logs, and ten repetitions passed. |
+| Original, without bit rot, 45 s, a third on XFS with chunks of 512 KiB | With scopes, added disks and fillers | 7101 to 7120 | 19 of 20. In 7115, two keepers lacked 5 and 13 versions in the end, and those that `verify` named first were of one bundle. An index rebuild did not help. The other two keepers were `synced`, possibly by evictions. Every acknowledged file was readable. That run kept no logs, and ten repetitions passed. [A bug with these symptoms](bugs/bug-bundle-body-repeats-a-node.md) has been fixed. |

@@ -267,7 +267,7 @@ func (c *call) storeReply(body []byte, blobs []compression.Payload) (result outc
 	}
 	if errors.Is(result.err, errUnrequestedBytes) {
 		c.source.link.Close(fmt.Errorf("request %d: %w", c.id, result.err))
-		return outcome{}
+		return outcome{isWhole: sent.isForTree()} // The same request could get the same body, so the next one is for nodes.
 	}
 	if result.err == nil {
 		q.receivedBlobCount.Add(int64(blobCount))

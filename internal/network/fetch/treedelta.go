@@ -123,6 +123,9 @@ func (b *blobStore) compareTrees(key treeKey, base tree.Root) (difference treeDi
 			}
 		}
 	}
+	// A node of a bundle's tree can also be one of its leaves, and a body has each blob once.
+	nodeRefs := tree.ListRefs(difference.added[nodeSection])
+	difference.added[chunkSection] = slices.DeleteFunc(difference.added[chunkSection], func(leaf tree.Root) bool { return slices.Contains(nodeRefs, leaf.Ref) })
 	return difference, nil
 }
 
