@@ -40,6 +40,8 @@ type job struct {
 	isPushOnly bool
 	// isCharged is set once an edit has been counted against its author's budget.
 	isCharged bool
+	// precedesFootage is set for an old version that is no host's copy, and stays set if it is within its project's budget.
+	precedesFootage bool
 	// fileRoot is the root of the file if the tree is a part of a range.
 	fileRoot tree.Root
 	// isSeek is RangeRequest.IsSeek.
@@ -143,6 +145,8 @@ func (q *Downloader) trackJobLocked(added job) *download {
 		if q.downloads[added.key] = d; added.wasDropped {
 			d.retryCount = watchRepeatRetryCount
 		}
+		d.precedesFootage = added.precedesFootage && d.isShort &&
+			d.project.historyBudget.addBytes(min(added.key.root.Size, maxEditSize), historyBurstSize, historyRate)
 		d.getPool().trackedCount++
 		_, blockTimeout := q.pusher.GetProgress(added.key.toPushKey()) // A push may start before its claim arrives.
 		d.awaitPushLocked(max(added.pushWait.Delay, blockTimeout))
@@ -184,6 +188,8 @@ func (d *download) getPriority() priority {
 	result := d.priority
 	if result == priorityCurrent && d.isShort && d.getFileRoot() == d.key.root {
 		result = priorityDocument
+	} else if result == priorityOld && d.isShort && d.precedesFootage {
+		result = priorityCurrent
 	}
 	if d.readerCount > 0 || d.nodeReaders != nil {
 		result = min(result, priorityRead)
@@ -202,7 +208,7 @@ func (d *download) getRank() rank {
 		return rank{current, d.rangeDeadline}
 	case current == priorityRead:
 		return newRank(current, d.startTime.Add(wholeReadDelay), d.remainingBytes)
-	case current == priorityHostCopy && d.isShort: // An edit is safe only once hosts have it, so it passes older footage.
+	case d.isShort && (current == priorityHostCopy || (current == priorityCurrent && d.precedesFootage)): // It passes older footage.
 		return newRank(current, d.startTime.Add(-maxSlack), d.remainingBytes)
 	default:
 		return newRank(current, d.startTime, d.remainingBytes)

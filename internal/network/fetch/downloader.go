@@ -69,6 +69,7 @@ type projectState struct {
 	progressTimes map[claim.DeviceID]time.Time
 	// transferLinkTime is that of the last pusher.LinkTransferPeers.
 	transferLinkTime time.Time
+	historyBudget    leakyBucket
 	scan             scanState
 }
 
@@ -169,7 +170,7 @@ func (q *Downloader) Submit(ctx context.Context, request Request) error {
 	}
 	submitted.likelyHolders, submitted.onChange, submitted.onEnd = request.Holders, request.OnChange, request.OnEnd
 	if request.Class == ClassHostCopy {
-		submitted.priority = max(submitted.priority, priorityHostCopy)
+		submitted.priority, submitted.precedesFootage = max(submitted.priority, priorityHostCopy), false
 	}
 	if !q.waitForAdmission(ctx, submitted, func() bool { return false }) {
 		return cmp.Or(ctx.Err(), q.group.Context().Err())

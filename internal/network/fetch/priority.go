@@ -87,13 +87,27 @@ const (
 	// its rewritten files likewise. More is an import.
 	newFileBurstSize, newFileRate = 4 << 20, 256 << 10
 	rewriteBurstSize, rewriteRate = 8 << 20, 1 << 20
+	// That many bytes of a project's short old versions precede footage, so that the footage of other projects does not
+	// delay its convergence. A longer history follows it.
+	historyBurstSize, historyRate = 32 << 20, 256 << 10
 )
 
-// editBudget is a leaky bucket for each author and kind of file. The zero value is full. It is safe for concurrent use.
+// leakyBucket is the time at which the bucket has drained. The zero value is empty.
+type leakyBucket struct{ emptyTime time.Time }
+
+// addBytes reports whether the bucket, which drains at rate bytes a second, then holds at most burstSize. Bytes that
+// exceed it count too, so that none of a long series is admitted.
+func (b *leakyBucket) addBytes(byteCount, burstSize, rate int64) bool {
+	limit := time.Duration(burstSize) * time.Second / time.Duration(rate)
+	level := min(max(time.Until(b.emptyTime), 0)+time.Duration(byteCount)*time.Second/time.Duration(rate), limit*5/4)
+	b.emptyTime = time.Now().Add(level)
+	return level <= limit
+}
+
+// editBudget has a bucket for each author and kind of file. The zero value is ready, and safe for concurrent use.
 type editBudget struct {
-	mutex sync.Mutex
-	// emptyTimes holds when each bucket has drained.
-	emptyTimes map[budgetKey]time.Time
+	mutex   sync.Mutex
+	buckets map[budgetKey]leakyBucket
 }
 
 // budgetKey separates large and new files, so that a series of photos leaves the budget of documents alone.
@@ -102,25 +116,25 @@ type budgetKey struct {
 	isLarge, isRewrite bool
 }
 
-// reserveBytes reports whether a version that lacks byteCount bytes is an edit. One that exceeds the budget counts
-// too, so that no file of a long import is an edit.
+// reserveBytes reports whether a version that lacks byteCount bytes is an edit.
 func (b *editBudget) reserveBytes(author claim.DeviceID, byteCount int64, isRewrite bool) bool {
 	if byteCount > maxEditSize {
 		return false
 	}
-	rate, limit := time.Duration(newFileRate), newFileBurstSize*time.Second/newFileRate
+	burstSize, rate := int64(newFileBurstSize), int64(newFileRate)
 	if isRewrite {
-		rate, limit = rewriteRate, rewriteBurstSize*time.Second/rewriteRate
+		burstSize, rate = rewriteBurstSize, rewriteRate
 	}
-	key, now := budgetKey{author, byteCount > maxWholeTreeSize, isRewrite}, time.Now()
+	key := budgetKey{author, byteCount > maxWholeTreeSize, isRewrite}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.emptyTimes == nil {
-		b.emptyTimes = map[budgetKey]time.Time{}
+	if b.buckets == nil {
+		b.buckets = map[budgetKey]leakyBucket{}
 	}
-	level := min(max(b.emptyTimes[key].Sub(now), 0)+time.Duration(byteCount)*time.Second/rate, limit*5/4)
-	b.emptyTimes[key] = now.Add(level)
-	return level <= limit
+	bucket := b.buckets[key]
+	isEdit := bucket.addBytes(byteCount, burstSize, rate)
+	b.buckets[key] = bucket
+	return isEdit
 }
 
 // ranked is the part of an item that rankHeap manages.

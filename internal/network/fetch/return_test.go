@@ -49,3 +49,22 @@ func TestReturningLaptopGetsMissedEditsBeforeItsFootage(t *testing.T) {
 		})
 	}
 }
+
+func TestReturningLaptopGetsReplacedEditsBeforeTheFootageOfAnotherProject(t *testing.T) {
+	simtest.RunWithChunkSize(t, 2, tree.DefaultMeanChunkSize/8, func(_ *testing.T, mesh *simtest.Mesh) {
+		author, laptop := mesh.Nodes[0], mesh.Nodes[1]
+		mesh.CreateHousehold(cableRate, author)
+		mesh.CreateHousehold(homeRate/16, laptop)
+		film, notes := mesh.CreateProject("film"), mesh.CreateProject("notes")
+		laptop.SetOffline(true)
+		author.PutFile(film, "clip", testutil.GenerateBytes(100, 16<<20))
+		for index := range 12 {
+			author.PutFile(notes, "draft", testutil.GenerateBytes(index, []int{10_000, 100_000, 300_000}[index%3]))
+		}
+		mesh.Advance(time.Minute)
+		laptop.SetOffline(false)
+		mesh.WaitUntil(time.Minute, "the laptop knows of the edits", func() bool { return laptop.Content.CountMissing(notes) > 0 })
+		// The edits take 10 s of the downlink, and the footage 107 s.
+		mesh.WaitUntil(30*time.Second, "the laptop has all versions", func() bool { return laptop.Content.CountMissing(notes) == 0 })
+	})
+}

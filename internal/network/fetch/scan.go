@@ -133,7 +133,7 @@ func (q *Downloader) newBackgroundJob(project claim.ProjectID, missing completen
 	result := job{key: treeKey{project, missing.Root}, priority: priorityCurrent, author: missing.Author}
 	isCurrent, err := q.Fold.MayBeCurrent(project, missing.Permanode, missing.Root)
 	if result.base = q.findBase(result.key, missing.Permanode, isCurrent); err == nil && !isCurrent {
-		result.priority = priorityOld
+		result.priority, result.precedesFootage = priorityOld, true
 	}
 	return result
 }
