@@ -246,7 +246,7 @@ func (f *FetchPlanner) NewIncompleteError(project claim.ProjectID, claimRef blob
 	}
 	failure := &apitype.Error{Code: errcode.Incomplete, Availability: availability}
 	cause := map[apitype.Availability]string{
-		apitype.AvailabilityArriving:    "it is still arriving",
+		apitype.AvailabilityArriving:    "it is waiting for another device to send the missing parts",
 		apitype.AvailabilityElsewhere:   "it is stored on other devices, and none has sent it",
 		apitype.AvailabilityEvicted:     "it was evicted here, and no other device has sent it",
 		apitype.AvailabilityUnavailable: "it is unavailable, because no reachable device has it",

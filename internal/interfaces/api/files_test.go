@@ -1,13 +1,9 @@
 package api_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -70,34 +66,19 @@ func TestAbortedUploadSavesNothing(t *testing.T) {
 	}
 }
 
-// corruptStoredBytes changes the first byte of the only occurrence of pattern in the peer's packs.
-func corruptStoredBytes(t *testing.T, server *apitest.Server, pattern string) {
-	t.Helper()
-	matchCount := 0
-	testutil.RequireNoError(t, filepath.WalkDir(filepath.Join(server.Node.Directory(), "store"), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		pack, err := os.OpenFile(path, os.O_RDWR, 0)
-		if err != nil {
-			return err
-		}
-		defer pack.Close()
-		data, err := io.ReadAll(pack)
-		if offset := bytes.Index(data, []byte(pattern)); offset >= 0 {
-			matchCount++
-			_, err = pack.WriteAt([]byte{^pattern[0]}, int64(offset))
-		}
-		return err
-	}))
-	testutil.RequireEqual(t, 1, matchCount)
+// damageStoredBytes flips a bit of pattern in the peer's packs, and returns the restarted server. The next request is the
+// first to read the blob: on a running peer, the push of its save could find the damage earlier.
+func damageStoredBytes(server *apitest.Server, pattern string) *apitest.Server {
+	server.Stop()
+	server.Node.FlipStoredBit([]byte(pattern), 0)
+	return server.Restart()
 }
 
 func TestDamageAbortsAStartedResponse(t *testing.T) {
 	server := startPeer(t)
 	content := apitest.GenerateContent(2, 24<<20)
 	server.WriteFile("film/clip", content)
-	corruptStoredBytes(t, server, content[len(content)-16:])
+	server = damageStoredBytes(server, content[len(content)-16:])
 	file, err := server.OpenFile(t.Context(), "film/clip", client.ReadOptions{})
 	testutil.RequireNoError(t, err)
 	defer file.Close()
@@ -112,7 +93,7 @@ func TestDamageBeforeTheFirstByteIsAnErrorAndThePreviousVersionIsLabelled(t *tes
 	server := startPeer(t)
 	first := server.WriteFile("film/a", "first version")
 	server.WriteFile("film/a", "second version")
-	corruptStoredBytes(t, server, "second version")
+	server = damageStoredBytes(server, "second version")
 	sendRaw(t, server, "GET /v1/files/film/a", "").requireError(503, "incomplete", "")
 	sendRaw(t, server, "GET /v1/files/film/a?wait=20ms", "").requireError(503, "incomplete", "")
 	sendRaw(t, server, "GET /v1/trees/film", "").requireError(503, "incomplete", "")

@@ -48,7 +48,7 @@ func TestExportReportsDamageInsideTheStream(t *testing.T) {
 	server := startPeer(t)
 	server.WriteFile("film/a", "intact content")
 	server.WriteFile("film/b", "damaged content")
-	corruptStoredBytes(t, server, "damaged content")
+	server = damageStoredBytes(server, "damaged content")
 	archive, err := server.OpenTree(t.Context(), "film", client.ReadOptions{})
 	testutil.RequireNoError(t, err)
 	defer archive.Close()
@@ -60,6 +60,11 @@ func TestExportReportsDamageInsideTheStream(t *testing.T) {
 	testutil.RequireEqual(t, []string{"a"}, names)
 	testutil.RequireEqual(t, true, errors.Is(err, apitype.CodeIncomplete))
 	testutil.RequireContains(t, err.Error(), `"b"`)
+
+	// Damage that is already known fails the export before its first byte.
+	_, err = server.OpenTree(t.Context(), "film", client.ReadOptions{})
+	testutil.RequireErrorIs(t, apitype.CodeIncomplete, err)
+	testutil.RequireContains(t, err.Error(), `the content of "b" is incomplete on this peer`)
 }
 
 func TestImportSpansBatchesAndReportsTheFailureOfAnEarlyOne(t *testing.T) {
