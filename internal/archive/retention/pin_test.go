@@ -202,9 +202,11 @@ func TestPinOfMoreFilesThanTheQueueHolds(t *testing.T) {
 	syncAll(devices)
 	follower.pin("film/frames")
 	follower.SyncProjects()
-	actual, err := follower.GetProject(t.Context(), "film")
+	actual, err := follower.Node.Namespace().SummarizeSubtree(t.Context(), follower.getProjectID(), "frames")
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, int64(0), actual.IncompleteCount)
+	testutil.RequireEqual(t, 0, int(actual.IncompleteCount))
+	// The project's count falls when a complete file's row is removed, which is a later step.
+	follower.waitForProject(func(project apitype.Project) bool { return project.IncompleteCount == 0 })
 }
 
 func TestMemberThatIsReadAfterItsBundleWasFreedIsCached(t *testing.T) {
