@@ -18,25 +18,17 @@ const fetchConcurrency = 32
 // FetchPath reverses EvictPath, and returns once the listed files at or below path are complete.
 // On a follower it pins their current versions.
 func (s *Service) FetchPath(ctx context.Context, project claim.ProjectID, path string) (result apitype.FetchResult, err error) {
-	if path, err = namespace.NormalizePath(path); err != nil {
-		return result, err
-	}
 	listed, err := s.versionSets.newSet()
 	if err != nil {
 		return result, err
 	}
 	var page []completeness.Version
-	err = s.holdVersions(ctx, project, actionPinVersions, func(hold func(fileVersion) error) error {
-		return s.walkVersions(ctx, project, path, true, func(item fileVersion) (err error) {
-			if item.isEntry {
-				result.FileCount, result.ByteCount, page = result.FileCount+1, result.ByteCount+item.Root.Size, append(page, item.Version)
-			}
-			if len(page) == versionPageSize {
-				_, err = listed.addVersions(page...)
-				page = page[:0]
-			}
-			return cmp.Or(err, hold(item))
-		})
+	result, err = s.holdPath(ctx, project, path, func(version completeness.Version) (err error) {
+		if page = append(page, version); len(page) == versionPageSize {
+			_, err = listed.addVersions(page...)
+			page = page[:0]
+		}
+		return err
 	})
 	if err == nil {
 		_, err = listed.addVersions(page...)
@@ -48,6 +40,31 @@ func (s *Service) FetchPath(ctx context.Context, project claim.ProjectID, path s
 		s.refetchHeld(project) // The holds outlast the command.
 	}
 	return result, errors.Join(err, listed.deleteRows())
+}
+
+// StartFetch is FetchPath, but returns once the request is recorded. The files arrive in the background.
+func (s *Service) StartFetch(ctx context.Context, project claim.ProjectID, path string) (apitype.FetchResult, error) {
+	defer s.refetchHeld(project)
+	return s.holdPath(ctx, project, path, func(completeness.Version) error { return nil })
+}
+
+// holdPath records a fetch of path, and calls visitListed for each listed file at or below it.
+func (s *Service) holdPath(
+	ctx context.Context, project claim.ProjectID, path string, visitListed func(completeness.Version) error,
+) (result apitype.FetchResult, err error) {
+	if path, err = namespace.NormalizePath(path); err != nil {
+		return result, err
+	}
+	err = s.holdVersions(ctx, project, actionPinVersions, func(hold func(fileVersion) error) error {
+		return s.walkVersions(ctx, project, path, true, func(item fileVersion) (err error) {
+			if item.isEntry {
+				result.FileCount, result.ByteCount = result.FileCount+1, result.ByteCount+item.Root.Size
+				err = visitListed(item.Version)
+			}
+			return cmp.Or(err, hold(item))
+		})
+	})
+	return result, err
 }
 
 // holdVersions ends the evictions of the versions that walk visits. On a follower it also applies effect, which is

@@ -332,6 +332,24 @@ func TestInterruptedFetchOfAFileThatWasWrittenBeforeADropIsFinished(t *testing.T
 	follower.waitForEntry("film/clip", isComplete)
 }
 
+func TestStartedFetchIsFinishedOnceASourceReturns(t *testing.T) {
+	devices := startMesh(t, 2, 1, 1, nil)
+	source, keeper := devices[0], devices[1]
+	source.WriteFile("film/clip", generateClip(1))
+	syncAll(devices)
+	testutil.RequireNoError(t, keeper.evict("film/clip"))
+	source.Stop()
+	for _, d := range devices[1:] {
+		result, err := d.Node.Retention().StartFetch(t.Context(), d.getProjectID(), "clip")
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, apitype.FetchResult{FileCount: 1, ByteCount: int64(len(generateClip(1)))}, result)
+	}
+	source.restart()
+	for _, d := range devices[1:] {
+		d.waitForEntry("film/clip", isComplete)
+	}
+}
+
 func TestEvictionOfAConvertedBundleFreesItsFormerFiles(t *testing.T) {
 	devices := startMesh(t, 2, 0, 1, nil)
 	d := devices[0]

@@ -17,11 +17,18 @@ func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Evi
 }
 
 func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.FetchResult, error) {
+	query, fetchPath := call.parseQuery(), s.peer.Retention().FetchPath
+	if parseOption(query, "background", units.ParseBool) {
+		fetchPath = s.peer.Retention().StartFetch
+	}
+	if query.err != nil {
+		return apitype.FetchResult{}, query.err
+	}
 	target, err := s.resolvePath(call.ctx, request.Path)
 	if err != nil {
 		return apitype.FetchResult{}, err
 	}
-	result, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, target.path)
+	result, err := fetchPath(call.ctx, target.project.ID, target.path)
 	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 

@@ -85,7 +85,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/evict", exchangeJSON(s.evictPath)},
 		{http.MethodPost, "/v1/release", exchangeJSON(s.releaseVersions)},
 		{http.MethodPost, "/v1/check", respondJSON(s.checkContents).withBody()},
-		{http.MethodPost, "/v1/fetch", exchangeJSON(s.fetchPath)},
+		{http.MethodPost, "/v1/fetch", exchangeJSON(s.fetchPath).withQuery("background")},
 		{http.MethodPost, "/v1/pin", exchangeJSON(s.pinPath)},
 		{http.MethodPost, "/v1/unpin", exchangeJSON(s.unpinPath)},
 		{http.MethodGet, "/v1/pins", respondJSON(s.listPins)},

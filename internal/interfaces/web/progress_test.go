@@ -36,7 +36,15 @@ func TestFetchOfAFollowerIsShownAsATransfer(t *testing.T) {
 	servers := startPeers(t, 2)
 	followProject(t, servers[0])
 	disk := offerFiles(t, servers, 1, 10_000_000, 3_000_000)
-	page := openPage(t, servers[0], "film", "clip 0.bin", "Fetch now", "Activity")
+	page := openPage(t, servers[0], "film", "clip 0.bin")
+	// The route changes before the peer has the request.
+	page.waitForResult("true", `() => {
+		const findControl = (label) => [...document.querySelectorAll('a, button')].find((control) => control.innerText.startsWith(label));
+		if (!findControl('Fetch now')) return document.body.innerText;
+		findControl('Fetch now').click();
+		findControl('Activity').click();
+		return true;
+	}`)
 	page.waitForText("#view", "clip 0.bin", "of 10 MB from peer1", "1 file to go")
 	disk.setQuota(math.MaxInt64)
 	page.waitForText("#view", "Nothing is waiting")

@@ -18,12 +18,13 @@ const renderPlaceholder = (kind, explanation) => html.div({ class: 'empty' }, re
 const buildVersionUrl = (entry, options) => buildUrl('files', entry.path, { version: entry.version, sidecars: 'ignore', ...options });
 
 /** Stops waiting when the route changes, which frees the browser's connection. The peer continues the transfer. */
-function fetchFile(path) {
+async function fetchFile(path) {
   const controller = new AbortController();
   addEventListener('hashchange', () => controller.abort(), { once: true });
-  const request = sendJson('POST', '/v1/fetch', { path }, controller.signal);
+  // This request is never aborted, because the peer might not have recorded it yet.
+  await sendJson('POST', '/v1/fetch?background=true', { path });
   announceMutation();
-  return request;
+  return sendJson('POST', '/v1/fetch', { path }, controller.signal);
 }
 
 function renderImage(attributes) {
