@@ -152,7 +152,7 @@ func (r *contentReceiver) readFull(class Class, buffer []byte) error {
 
 func (r *contentReceiver) acknowledgeBlock(header blockHeader) {
 	var status uplink.DownlinkStatus
-	if r.link.IsSlow() {
+	if r.link.IsSlow() && !r.link.mayBeLocal.Load() {
 		status = r.link.source.HandleBlock(r.class, header.Progress)
 	}
 	r.mutex.Lock()
@@ -193,7 +193,7 @@ func (l *Link) handleBlockAck(payload []byte) error {
 	// Bulk blocks on the link's own connection delay its edits, so they get no allowance for the send buffer.
 	if l.IsSlow() {
 		info := socket.ReadTCPInfo()
-		if ack.LossCount, ack.CongestionWindow = info.LossCount, info.CongestionWindow; class == ClassEdit || socket != l.socket {
+		if ack.LossCount, ack.SendWindow = info.LossCount, info.SendWindow; class == ClassEdit || socket != l.socket {
 			ack.KernelRoundTrip = info.RoundTrip
 		}
 	}

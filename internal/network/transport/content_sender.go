@@ -128,17 +128,22 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 // tuneSocket keeps TCP from holding back what the scheduler has released, and from sending it faster than the path
 // carries it. While bulk data loses packets, its TCP connection keeps its own limits.
 func (s *contentSender) tuneSocket(class Class) {
-	if time.Since(s.tuneTime) < tuneInterval {
+	isDue := time.Since(s.tuneTime) >= tuneInterval
+	if !isDue && s.pathCapacity == 0 {
 		return
 	}
 	socket, status := p2phost.GetSocket(s.stream.Conn()), s.queue.GetStatus()
-	needsReset := class == ClassEdit || !status.IsLossy
-	if isPostponed := needsReset && socket.ResetRateEstimate(); !isPostponed {
-		s.tuneTime = time.Now()
+	// A bound that has become too low must not wait for tuneInterval.
+	if isBoundValid := status.PathCapacity > 0 && status.PathCapacity < s.pathCapacity*9/8; !isDue && isBoundValid {
+		return
 	}
 	if class == ClassEdit && status.PathCapacity != s.pathCapacity {
 		s.pathCapacity = status.PathCapacity
 		socket.SetMaxRate(uplink.GetMaxSocketRate(status.PathCapacity))
+	}
+	needsReset := class == ClassEdit || !status.IsLossy
+	if isPostponed := needsReset && socket.ResetRateEstimate(); !isPostponed {
+		s.tuneTime = time.Now()
 	}
 }
 
@@ -166,6 +171,7 @@ func (l *Link) updatePath() {
 	defer l.pathMutex.Unlock()
 	if path := l.describePath(); path != l.scheduledPath {
 		l.scheduledPath = path
+		l.mayBeLocal.Store(path.MayBeLocal)
 		for _, class := range contentClasses {
 			l.contentSenders[class].queue.SetPath(path)
 		}
@@ -179,7 +185,7 @@ func (l *Link) describePath() uplink.Path {
 	window += int64(float64(window) * l.MinRoundTrip().Seconds() / receiveWindowDuration.Seconds())
 	path := uplink.Path{IsShared: l.IsSlow(), IsLimited: l.uploadLimit == &t.uploadLimit, RoundTrip: l.MinRoundTrip(), MaxInFlight: window}
 	if path.IsShared {
-		path.Household = uint64(t.GetProfile(l.remote).Household)
+		path.Household, path.MayBeLocal = uint64(t.GetProfile(l.remote).Household), l.isInOwnHousehold()
 	}
 	return path
 }

@@ -68,3 +68,9 @@ func (t *Transport) listHouseholdMembers() []claim.DeviceID {
 	members := t.book.ListHousehold(t.location.getState().profile.Household)
 	return slices.DeleteFunc(members, func(device claim.DeviceID) bool { return device == t.self })
 }
+
+func (l *Link) isInOwnHousehold() bool {
+	t := l.transport
+	household := t.GetProfile(l.remote).Household
+	return household != 0 && household == t.GetProfile(t.self).Household
+}

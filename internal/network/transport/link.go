@@ -59,6 +59,8 @@ type Link struct {
 	// observedAddress is this device's address as the remote device sees it.
 	observedAddress  netip.AddrPort
 	isSearchingPaths atomic.Bool
+	// mayBeLocal is uplink.Path.MayBeLocal.
+	mayBeLocal atomic.Bool
 	// upgradeSignal makes a relayed link try a direct path now, and a direct one a faster path.
 	upgradeSignal              workqueue.Signal
 	uploadLimit, downloadLimit *rateLimit
@@ -119,7 +121,7 @@ func newLink(h *handshake) *Link {
 	}
 	l.roundTrip.Store(int64(h.roundTrip))
 	// The kernel's round trip, where it is known, does not include the delays of a busy process.
-	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadTCPInfo().RoundTrip, h.roundTrip))))
+	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadTCPInfo().MinRoundTrip, h.roundTrip))))
 	l.clockOffset.Store(int64(h.clockOffset))
 	if l.IsSlow() {
 		l.socket.PrepareForWAN()
@@ -130,6 +132,7 @@ func newLink(h *handshake) *Link {
 	}
 	edits, bulk := &l.contentSenders[ClassEdit], &l.contentSenders[ClassBulk]
 	l.scheduledPath, l.source = l.describePath(), h.transport.downlink.NewSource(l.MinRoundTrip(), l.sendPause)
+	l.mayBeLocal.Store(l.scheduledPath.MayBeLocal)
 	edits.queue, bulk.queue = h.transport.scheduler.AddLink(l.scheduledPath, edits.startWriter, bulk.startWriter)
 	return l
 }

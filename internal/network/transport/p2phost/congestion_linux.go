@@ -6,13 +6,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// initialReceiveWindow holds 30 ms at 1 Gbit/s.
+const initialReceiveWindow = 4 << 20
+
 // The options in this file only make a connection faster. Each may be unknown to the kernel or forbidden to the process,
 // so their errors are ignored.
 
-// PrepareForWAN selects BBR, which needs no slow start after an idle time and is little slowed by random losses.
+// PrepareForWAN selects BBR, which needs no slow start after an idle time and is little slowed by random losses. It
+// also grows the receive buffer, whose automatic tuning would hold the first transfer below the sender's slow start.
 func (s *Socket) PrepareForWAN() {
 	s.controlDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		// Unlike SO_RCVBUF, this leaves the tuning on. The buffer keeps its size, and takes memory only for unread data.
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, initialReceiveWindow)
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 	})
 }
 

@@ -9,10 +9,12 @@ import (
 type TCPInfo struct {
 	// RoundTrip is TCP's smoothed estimate, which excludes the wait in the send buffer.
 	RoundTrip time.Duration
+	// MinRoundTrip is its shortest recent sample on Linux, and RoundTrip on macOS.
+	MinRoundTrip time.Duration
 	// LossCount is the number of retransmitted segments, less those that are known to have been needless.
 	LossCount int64
-	// CongestionWindow is in bytes.
-	CongestionWindow int64
+	// SendWindow is the lesser of the congestion window and the receiver's window, in bytes.
+	SendWindow int64
 }
 
 // ReadTCPInfo returns the zero value for a relay circuit, after Close, and on systems other than Linux and macOS.

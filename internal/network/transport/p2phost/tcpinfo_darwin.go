@@ -11,7 +11,8 @@ func readTCPInfo(descriptor int) TCPInfo {
 	if err != nil {
 		return TCPInfo{}
 	}
+	roundTrip := time.Duration(info.Srtt) * time.Millisecond
 	return TCPInfo{
-		RoundTrip: time.Duration(info.Srtt) * time.Millisecond, LossCount: int64(info.Txretransmitpackets), CongestionWindow: int64(info.Snd_cwnd),
+		RoundTrip: roundTrip, MinRoundTrip: roundTrip, LossCount: int64(info.Txretransmitpackets), SendWindow: int64(min(info.Snd_cwnd, info.Snd_wnd)),
 	}
 }

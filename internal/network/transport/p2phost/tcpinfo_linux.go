@@ -1,6 +1,7 @@
 package p2phost
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,8 +12,10 @@ func readTCPInfo(descriptor int) TCPInfo {
 	if err != nil {
 		return TCPInfo{}
 	}
+	congestionWindow := int64(info.Snd_cwnd) * int64(info.Snd_mss)
 	return TCPInfo{
-		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, LossCount: int64(info.Total_retrans) - int64(info.Dsack_dups),
-		CongestionWindow: int64(info.Snd_cwnd) * int64(info.Snd_mss),
+		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		LossCount:  int64(info.Total_retrans) - int64(info.Dsack_dups),
+		SendWindow: min(congestionWindow, cmp.Or(int64(info.Snd_wnd), congestionWindow)), // Linux reports Snd_wnd since 5.4.
 	}
 }

@@ -15,10 +15,10 @@ type Ack struct {
 	// Clock is the receiver's monotonic time at the report, and HoldTime the time since the last block arrived.
 	Clock, HoldTime time.Duration
 	Downlink        DownlinkStatus
-	// The sender adds TCP's smoothed round trip, the number of segments that it has lost so far, and its congestion window
+	// The sender adds TCP's smoothed round trip, the number of segments that it has lost so far, and its send window
 	// in bytes. Each is 0 if unknown.
-	KernelRoundTrip             time.Duration
-	LossCount, CongestionWindow int64
+	KernelRoundTrip       time.Duration
+	LossCount, SendWindow int64
 }
 
 // driftingMinimum is the least of one-way delays that include the offset of two clocks. It rises as fast as they can drift.

@@ -107,6 +107,12 @@ func TestSourceCountIncludesTheOtherDevicesOfTheHousehold(t *testing.T) {
 }
 
 func TestSlowStartOfAFastLinkDoesNotSaturateTheDownlink(t *testing.T) {
+	t.Run("limited by the send window", func(t *testing.T) { runSlowStart(t, 2) })
+	t.Run("limited by pacing", func(t *testing.T) { runSlowStart(t, 100) })
+}
+
+// runSlowStart has TCP report windowRatio times the bytes that it has just delivered as its send window.
+func runSlowStart(t *testing.T, windowRatio int) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 40 * millisecond
 		queue, _ := NewScheduler(noLimiter{}, func(Report) {}).AddLink(Path{IsShared: true, RoundTrip: roundTrip}, func() {}, func() {})
@@ -117,7 +123,7 @@ func TestSlowStartOfAFastLinkDoesNotSaturateTheDownlink(t *testing.T) {
 		for congestionWindow := 24 << 10; congestionWindow < 1<<20; congestionWindow *= 2 {
 			unsent = append(unsent, queue.TakeBlocks()...)
 			time.Sleep(roundTrip / 2)
-			ack := Ack{KernelRoundTrip: roundTrip, CongestionWindow: int64(2 * congestionWindow)}
+			ack := Ack{KernelRoundTrip: roundTrip, SendWindow: int64(windowRatio * congestionWindow)}
 			for size := 0; size < congestionWindow && len(unsent) > 0; unsent = unsent[1:] {
 				ack.Downlink = source.HandleBlock(ClassEdit, unsent[0].Progress)
 				size, blockCount = size+unsent[0].Size, blockCount+1

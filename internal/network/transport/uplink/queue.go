@@ -48,6 +48,9 @@ func GetPartialCost(size int) int { return max(size, minPartialCost) }
 type Path struct {
 	// IsShared is set if the link leaves the LAN, and IsLimited if the user's rate limit applies to it.
 	IsShared, IsLimited bool
+	// MayBeLocal is set if a shared link ends in this household, so that a router or a relay on the LAN may carry it. Its
+	// rate then says nothing about the uplink.
+	MayBeLocal bool
 	// Household, unless 0, is equal for the receivers that share a downlink.
 	Household uint64
 	// RoundTrip is the shortest one that the link has measured.
@@ -117,10 +120,10 @@ type Queue struct {
 	// lossCount is TCP's total of lost segments, which last rose at lossTime.
 	lossCount int64
 	lossTime  time.Time
-	// congestionWindow is TCP's at the last acknowledgment, or 0 if unknown.
-	congestionWindow int64
-	sourceCount      int
-	delays           delayEstimator
+	// sendWindow is TCP's at the last acknowledgment, or 0 if unknown.
+	sendWindow  int64
+	sourceCount int
+	delays      delayEstimator
 	// networkDelay is the part of queueDelay that TCP sees too: not the send buffer, a retransmission or a busy process.
 	queueDelay, networkDelay time.Duration
 	sampleTime               time.Time
@@ -293,7 +296,7 @@ func (q *Queue) HandleAck(ack Ack) error {
 	}
 	acked := q.sent[:count]
 	last := acked[count-1]
-	q.sourceCount, q.sampleTime, q.congestionWindow = ack.Downlink.SourceCount, now, ack.CongestionWindow
+	q.sourceCount, q.sampleTime, q.sendWindow = ack.Downlink.SourceCount, now, ack.SendWindow
 	q.link.downlink, q.link.downlinkTime = ack.Downlink, now
 	q.window.windowSettings = q.chooseSettings()
 	q.queueDelay = q.delays.measureQueueDelay(ack, now.Sub(s.epoch), now.Sub(last.sendTime))
@@ -318,7 +321,7 @@ func (q *Queue) HandleAck(ack Ack) error {
 	if q.path.IsShared {
 		s.updateUplinkDelayLocked(now)
 	}
-	if q.path.IsShared && ackedBytes > 0 {
+	if q.path.IsShared && !q.path.MayBeLocal && ackedBytes > 0 {
 		for _, block := range acked {
 			s.household.recordBlock(block.size, block.sendTime, last.sendTime.Add(q.queueDelay), s.getUplinkDelay(now), now)
 		}
@@ -493,14 +496,17 @@ func (q *Queue) weighEditBlock(size int, queueDelay time.Duration, now time.Time
 	return size
 }
 
-// estimateSenderDelay returns the Progress.SenderDelay of the next block. During TCP's slow start, the receiver would
-// otherwise take the wait in the socket for a queue, and the rate so far for its capacity.
+// estimateSenderDelay returns the Progress.SenderDelay of the next block. The receiver cannot tell a wait for TCP's
+// windows or pacing from a queue, and would take the rate of a slow start for its capacity. So a delay counts only
+// while TCP's own round trip shows a queue.
 func (q *Queue) estimateSenderDelay(now time.Time) time.Duration {
-	if q.ackedCount == 0 || (q.congestionWindow > 0 && int64(q.inFlight) >= q.congestionWindow) {
+	isSampleRecent := now.Sub(q.sampleTime) < sampleLifetime
+	hasNetworkQueue := isSampleRecent && q.networkDelay >= minSaturationDelay
+	if q.ackedCount == 0 || (q.sendWindow > 0 && (int64(q.inFlight) >= q.sendWindow || !hasNetworkQueue)) {
 		return MaxSenderDelay
 	}
 	delay := q.scheduler.getUplinkDelay(now)
-	if now.Sub(q.sampleTime) < sampleLifetime && !q.isLossy(now) {
+	if isSampleRecent && !q.isLossy(now) {
 		delay += q.queueDelay - q.networkDelay
 	}
 	return min(delay, MaxSenderDelay)
