@@ -33,13 +33,10 @@ func (t *Transport) GetProfile(device claim.DeviceID) Profile { return t.book.Lo
 
 // profiler derives this device's Profile from its links. Only the sweeper uses it.
 type profiler struct {
-	transport *Transport
-	// probedRate is the result of probeUploadRate, in bytes per second.
-	probedRate          int64
+	transport           *Transport
+	prober              rateProber
 	saturatedSweepCount int
 	downloadChangeTime  time.Time
-	// probeResult is not nil while probeUploadRate runs.
-	probeResult chan int64
 }
 
 func (p *profiler) updateProfile(links []*Link) {
@@ -52,19 +49,19 @@ func (p *profiler) updateProfile(links []*Link) {
 		}
 		profile.Household = household
 	}
-	if p.advanceProbe(profile) {
-		profile.UploadRate = p.chooseUploadRate(profile.UploadRate)
-	}
-	// A downlink is rarely slower than its uplink, so a rate below that says nothing.
 	household := p.transport.GetProfile(p.transport.self)
+	p.prober.advanceProbe(p.transport, profile, household)
+	profile.UploadRate = p.chooseUploadRate(profile.UploadRate, household.UploadRate)
+	// A downlink is rarely slower than its uplink, so a rate below that says nothing.
 	known := max(profile.DownloadRate, household.DownloadRate)
 	rate := raiseRate(known, p.transport.downlink.GetMeasuredRate(), downloadHysteresis)
-	if rate != known && profile.UploadRate > 0 && time.Since(p.downloadChangeTime) >= minDownloadRateInterval {
+	if rate != known && household.UploadRate > 0 && time.Since(p.downloadChangeTime) >= minDownloadRateInterval {
 		profile.DownloadRate, p.downloadChangeTime = rate, time.Now()
 	}
 	p.transport.scheduler.SetAnnouncedRate(household.UploadRate)
 	p.transport.downlink.SetAnnouncedRate(household.DownloadRate)
 	if profile != state.profile {
+		p.transport.options.Logger.Debug("profile changed", "upload_rate", profile.UploadRate, "download_rate", profile.DownloadRate)
 		location.updateState(func(state *locationState) { state.profile = profile })
 	}
 	if profile.Household != state.profile.Household {
@@ -74,39 +71,24 @@ func (p *profiler) updateProfile(links []*Link) {
 	}
 }
 
-// advanceProbe starts a rate probe while the upload rate is unknown, or takes its result. It reports whether the rate
-// is known.
-func (p *profiler) advanceProbe(profile Profile) (isKnown bool) {
-	t := p.transport
-	select {
-	case rate := <-p.probeResult:
-		p.probeResult, p.probedRate = nil, max(rate, minAnnouncedRate)
-		return true
-	default:
-	}
-	isKnown = profile.UploadRate > 0 || t.uploadLimit.getRate() > 0
-	if p.probeResult == nil && !isKnown && profile.Household != 0 && t.needsRateProbe() {
-		result := make(chan int64, 1)
-		p.probeResult = result
-		t.tasks.Go(func() {
-			result <- t.probeUploadRate()
-			t.sweeper.requestSweep()
-		})
-	}
-	return isKnown
-}
-
-func (p *profiler) chooseUploadRate(announced int64) int64 {
+// chooseUploadRate takes the rates that this device and its household announce. A device without a probe of its own
+// announces a rate only if its traffic shows a higher one, so a wrong rate has few holders and few records change.
+func (p *profiler) chooseUploadRate(announced, householdRate int64) int64 {
 	measured, queueTime := p.transport.scheduler.GetMeasuredRate()
 	if time.Since(queueTime) < p.transport.sweeper.interval {
 		p.saturatedSweepCount++
 	}
 	if p.saturatedSweepCount >= saturatedSweepLimit {
 		if p.saturatedSweepCount = 0; measured*maxRateShortfall < announced {
-			announced, p.probedRate = 0, minAnnouncedRate
+			announced, p.prober.rate = 0, minAnnouncedRate
 		}
 	}
-	rate := raiseRate(announced, max(measured, p.probedRate), uploadHysteresis)
+	rate := announced
+	if announced > 0 || p.prober.rate > 0 {
+		rate = raiseRate(announced, max(measured, p.prober.rate), uploadHysteresis)
+	} else if raised := raiseRate(householdRate, measured, uploadHysteresis); householdRate > 0 && raised > householdRate {
+		rate = raised
+	}
 	if limit := p.transport.uploadLimit.getRate(); limit > 0 && (rate == 0 || rate > limit) {
 		return limit
 	}

@@ -53,16 +53,16 @@ func (b *Book) LookupProfile(device claim.DeviceID) (profile Profile) {
 	return profile
 }
 
-// LookupHouseholdRate returns the highest upload rate of household, and the number of its members that announce one.
-func (b *Book) LookupHouseholdRate(household HouseholdID) (rate int64, deviceCount int) {
+// CountAnnouncedRates returns the number of members of household that announce an upload rate.
+func (b *Book) CountAnnouncedRates(household HouseholdID) (count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, member := range b.households[household] {
-		if rate = max(rate, member.profile.UploadRate); member.profile.UploadRate > 0 {
-			deviceCount++
+		if member.profile.UploadRate > 0 {
+			count++
 		}
 	}
-	return rate, deviceCount
+	return count
 }
 
 // ListHousehold returns the members whose records name household.
