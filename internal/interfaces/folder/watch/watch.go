@@ -94,6 +94,7 @@ func (w *Watcher) openSource() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.paths, w.directories, w.watchCount, w.uncountedWatches = map[identity]string{}, map[string]watchedDirectory{}, 0, 0
+	w.hasOverflowed = false // The previous source can report errors while it closes.
 	if w.source, w.err = newSource(); w.err == nil {
 		w.sourceClosed = make(chan struct{})
 		w.reader.Go(w.readEvents)
