@@ -28,8 +28,6 @@ const (
 	convergenceTimeout = 2 * time.Minute
 	// confirmInterval lets a blocked folder do all that it can before its user answers.
 	confirmInterval = 8 * time.Second
-	// shardCount is the number of goroutines that share the seeds of a test. Each stops after maxFailureCount failures.
-	shardCount      = 3
 	maxFailureCount = 3
 )
 
@@ -206,18 +204,12 @@ func runSeeds(t *testing.T, defaultSeeds string, generate func(seed uint64) hist
 	var first, last uint64
 	_, err := fmt.Sscanf(cmp.Or(os.Getenv("PMESH_SIMULATION_SEEDS"), defaultSeeds), "%d-%d", &first, &last)
 	testutil.RequireNoError(t, err)
-	t.Parallel()
-	for shard := range uint64(shardCount) {
-		t.Run(fmt.Sprint("shard", shard), func(t *testing.T) {
-			t.Parallel()
-			r := &runner{t: t, stateDirectory: t.TempDir()}
-			defer r.closeIndexes()
-			for seed, failureCount := first+shard, 0; seed <= last && failureCount < maxFailureCount; seed += shardCount {
-				if generated := generate(seed); r.runHistory(generated).violation != nil {
-					failureCount++
-					t.Errorf("seed %d:\n%s", seed, r.runHistory(r.shrinkHistory(generated)).describe())
-				}
-			}
-		})
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	for seed, failureCount := first, 0; seed <= last && failureCount < maxFailureCount; seed++ {
+		if generated := generate(seed); r.runHistory(generated).violation != nil {
+			failureCount++
+			t.Errorf("seed %d:\n%s", seed, r.runHistory(r.shrinkHistory(generated)).describe())
+		}
 	}
 }
