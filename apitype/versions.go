@@ -139,3 +139,15 @@ type RevertRequest struct {
 	// device does not subscribe to one.
 	Projects []string `json:"projects,omitempty"`
 }
+
+// SortField is the order of the results of a search.
+type SortField string
+
+// The values of SortField.
+const (
+	// SortRelevance puts first the entries whose own names have the most words of the query.
+	SortRelevance SortField = "relevance"
+	SortName      SortField = "name"
+	SortSize      SortField = "size"
+	SortModTime   SortField = "mtime"
+)

@@ -17,7 +17,7 @@ import (
 type Query struct {
 	// Name is a substring of the name or, if it has one of *?[, a pattern. Letter case and accents are ignored.
 	Name string
-	// Text is words, each of which is a part of the name or of a tag.
+	// Text is words, each of which is a part of the path, or of a tag or attribute value of the entry or a directory above it.
 	Text string
 	Tags []string
 	// Attributes are of the form KEY or KEY=VALUE.
@@ -30,11 +30,14 @@ type Query struct {
 	After, Before time.Time
 	// Author is a device's name or id.
 	Author string
-	// Limit is the maximum number of results.
+	// Limit is the maximum number of results. It keeps the first in the order of Sort, or else the most relevant to Name and Text.
 	Limit int
+	// Sort orders the results, which otherwise have no order. Descending needs another field than relevance.
+	Sort       apitype.SortField
+	Descending bool
 }
 
-// FindEntries iterates, in no order, over the matches below the remote path scope, or in all subscribed
+// FindEntries iterates over the matches below the remote path scope, or in all subscribed
 // projects if scope is empty. An error is the last element.
 func (c *Client) FindEntries(ctx context.Context, scope string, query Query) iter.Seq2[apitype.Entry, error] {
 	values := url.Values{"tag": query.Tags, "attribute": query.Attributes}
@@ -49,6 +52,8 @@ func (c *Client) FindEntries(ctx context.Context, scope string, query Query) ite
 	setTimeOption(values, "before", query.Before)
 	setOption(values, "author", query.Author)
 	setOption(values, "limit", query.Limit)
+	setOption(values, "sort", query.Sort)
+	setOption(values, "descending", query.Descending)
 	return streamList[apitype.Entry](ctx, c, "/v1/find/"+scope, values)
 }
 

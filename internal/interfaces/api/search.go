@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -50,10 +52,7 @@ func (s *Server) describeEntryWithPath(project catalog.Project, entry namespace.
 func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 	options := call.parseQuery()
 	limit := parseOption(options, "limit", parseLimit)
-	ranked := rankedMatches{
-		order: parseOption(options, "sort", parseEntryOrder), isDescending: parseOption(options, "descending", units.ParseBool),
-		limit: min(cmp.Or(limit, namespace.DefaultPageSize), namespace.MaxPageSize),
-	}
+	ranking := namespace.Ranking{Sort: parseOption(options, "sort", parseSortField), IsDescending: parseOption(options, "descending", units.ParseBool)}
 	query, err := s.parseSearchQuery(options)
 	if err != nil {
 		return err
@@ -61,8 +60,12 @@ func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 	if call.operand == "" && len(s.peer.Catalog().ListSubscribedProjects()) == 0 {
 		return errcode.NotSubscribed.Errorf(`this device subscribes to no project, so there is nothing to search; see "pmesh project follow"`)
 	}
-	if options.values.Has("sort") || ranked.isDescending {
-		return s.findRankedEntries(call, query, &ranked, emit)
+	if ranking.IsDescending && (ranking.Sort == "" || ranking.Sort == apitype.SortRelevance) {
+		return errcode.Invalid.Errorf("parameter descending needs the sort name, size or mtime")
+	}
+	if hasWords := query.Text != "" || query.Name != ""; ranking.Sort != "" || (limit > 0 && hasWords) {
+		ranking.Sort = cmp.Or(ranking.Sort, apitype.SortRelevance)
+		return s.findRankedEntries(call, query, ranking, cmp.Or(limit, math.MaxInt), emit)
 	}
 	matchCount := 0
 	return s.visitScope(call, func(scope location) error {
@@ -77,21 +80,39 @@ func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 	})
 }
 
-// findRankedEntries reads all matches before it emits any.
-func (s *Server) findRankedEntries(call *call, query namespace.Query, ranked *rankedMatches, emit func(apitype.Entry) error) error {
+// findRankedEntries searches all projects before it emits any match.
+func (s *Server) findRankedEntries(call *call, query namespace.Query, ranking namespace.Ranking, limit int, emit func(apitype.Entry) error) error {
+	type projectMatch struct {
+		namespace.Match
+		describe func(namespace.Entry) apitype.Entry
+	}
+	var best []projectMatch
 	err := s.visitScope(call, func(scope location) error {
 		query.Path = scope.path
-		return s.peer.Namespace().Find(call.ctx, scope.project.ID, query, func(entry namespace.Entry) error {
-			ranked.addMatch(scope.project, entry)
-			return nil
-		})
-	})
-	for _, match := range ranked.listMatches() {
-		if err == nil {
-			err = emit(s.newRemoteDescriber(match.project)(match.entry))
+		matches, err := s.peer.Namespace().FindRanked(call.ctx, scope.project.ID, query, ranking, limit)
+		if len(matches) == 0 || err != nil {
+			return err
 		}
+		describe := s.newRemoteDescriber(scope.project)
+		for _, match := range matches {
+			best = append(best, projectMatch{match, describe})
+		}
+		slices.SortStableFunc(best, func(a, b projectMatch) int { return a.Compare(b.Match) })
+		best = best[:min(len(best), limit)]
+		return nil
+	})
+	for index := 0; index < len(best) && err == nil; index++ {
+		err = emit(best[index].describe(best[index].Entry))
 	}
 	return err
+}
+
+func parseSortField(text string) (apitype.SortField, error) {
+	field := apitype.SortField(strings.ToLower(strings.TrimSpace(text)))
+	if !slices.Contains([]apitype.SortField{apitype.SortRelevance, apitype.SortName, apitype.SortSize, apitype.SortModTime}, field) {
+		return "", fmt.Errorf("%.80q is not relevance, name, size or mtime", text)
+	}
+	return field, nil
 }
 
 func (s *Server) parseSearchQuery(options *parameters) (namespace.Query, error) {

@@ -148,6 +148,17 @@ func (w *searchWriter) writeTail() {
 // Search yields each listed permanode whose row is accepted, once, and also some whose row is inexact.
 func (v *View) Search(bounds SearchBounds, accept func(*SearchRow) bool) iter.Seq[blob.Ref] {
 	return func(yield func(blob.Ref) bool) {
+		for number, block := range v.scanSearchBlocks(bounds) {
+			if !v.searchBlock(number, block, accept, yield) {
+				return
+			}
+		}
+	}
+}
+
+// scanSearchBlocks yields the blocks that may have a row within bounds, by number. Only the open block has its refs.
+func (v *View) scanSearchBlocks(bounds SearchBounds) iter.Seq2[uint64, searchSegment] {
+	return func(yield func(uint64, searchSegment) bool) {
 		for key, summary := range v.scanRows(v.startKey(tableSearchSummaries), nil) {
 			if !bounds.mayMatchSummary(summary) {
 				continue
@@ -156,13 +167,13 @@ func (v *View) Search(bounds SearchBounds, accept func(*SearchRow) bool) iter.Se
 			// Unlike readRow, a scan reuses its iterator and copies nothing.
 			for _, rows := range v.scanRows(v.buildNumberKey(tableSearchRows, number), nil) {
 				mayMatch := len(summary) == 0 || bytes.Contains(rows, bounds.NamePart)
-				if mayMatch && !v.searchBlock(number, searchSegment{rows: rows}, accept, yield) {
+				if mayMatch && !yield(number, searchSegment{rows: rows}) {
 					return
 				}
 			}
 		}
 		rowCount := v.readSearchRowCount()
-		v.searchBlock(rowCount/searchBlockRowCount, v.readSearchTail(rowCount%searchBlockRowCount), accept, yield)
+		yield(rowCount/searchBlockRowCount, v.readSearchTail(rowCount%searchBlockRowCount))
 	}
 }
 
@@ -176,15 +187,20 @@ func (v *View) searchBlock(number uint64, block searchSegment, accept func(*Sear
 		if block.refs == nil {
 			block.refs = v.readRow(v.buildNumberKey(tableSearchRefs, number))
 		}
-		if index >= block.countRows() {
-			decoder.Fail("search row has no permanode")
-			break
-		}
-		permanode := blob.Ref(block.refs[index*blob.RefSize:])
-		if v.loadNode(permanode).searchRow == number*searchBlockRowCount+index+1 && !yield(permanode) {
+		if permanode, isValid := v.resolveSearchRow(number, block, index); isValid && !yield(permanode) {
 			return false
 		}
 	}
 	v.recordError(decoder.Finish())
 	return true
+}
+
+// resolveSearchRow returns the permanode of a row. isValid is false if a later row has superseded it.
+func (v *View) resolveSearchRow(number uint64, block searchSegment, index uint64) (permanode blob.Ref, isValid bool) {
+	if index >= block.countRows() {
+		v.recordError(fmt.Errorf("row %d of search block %d has no permanode", index, number))
+		return permanode, false
+	}
+	permanode = blob.Ref(block.refs[index*blob.RefSize:])
+	return permanode, v.loadNode(permanode).searchRow == number*searchBlockRowCount+index+1
 }

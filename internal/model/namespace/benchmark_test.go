@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
@@ -51,6 +52,9 @@ func BenchmarkMillionFiles(b *testing.B) {
 	for index := range 100 {
 		p.addTags(fmt.Sprintf("card/day%d/Clip-%d.mov", 10*index, 10_000*index), "select")
 	}
+	rankMatches := func(query Query, ranking Ranking) func() int {
+		return func() int { return len(p.findRankedPaths(query, ranking, 200)) }
+	}
 	queries := map[string]struct {
 		expectedCount int
 		countResults  func() int
@@ -61,6 +65,13 @@ func BenchmarkMillionFiles(b *testing.B) {
 		"find-text":    {1, func() int { return len(p.findPaths(Query{Text: "card clip-123456"})) }},
 		"find-size":    {0, func() int { return len(p.findPaths(Query{MinSize: new(int64(41))})) }},
 		"find-tag":     {100, func() int { return len(p.findPaths(Query{Tags: []string{"select"}})) }},
+		"rank-rare":    {1, rankMatches(Query{Text: "clip-123456"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-mixed":   {200, rankMatches(Query{Text: "clip day123"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-all":     {200, rankMatches(Query{Text: "card clip"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-subtree": {200, rankMatches(Query{Text: "day1"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-large":   {200, rankMatches(Query{Text: "day1 clip"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-name":    {200, rankMatches(Query{Text: "clip"}, Ranking{Sort: apitype.SortName, IsDescending: true})},
+		"rank-mtime":   {200, rankMatches(Query{Text: "mov"}, Ranking{Sort: apitype.SortModTime, IsDescending: true})},
 		"list-1000":    {1000, func() int { return len(p.listNames("card/day500", ListOptions{})) }},
 		"stat":         {1, func() int { return len(p.requireEntry("card/day500/Clip-500000.mov").Tags) }},
 	}

@@ -45,8 +45,27 @@ type matcher struct {
 }
 
 // Find calls visit for each entry that matches query, until visit returns an error or fs.SkipAll. In a search
-// of a whole project by Text alone, the entries that only inherit the longest word come last.
+// of a whole project by Text alone, the entries that only inherit one of the words come last.
 func (n *Namespace) Find(ctx context.Context, project claim.ProjectID, query Query, visit func(Entry) error) error {
+	return n.runSearch(ctx, project, query, func(s *search) error {
+		return s.visitMatches(ctx, func(found *item) error {
+			entry, err := s.resolver.buildEntry(found)
+			if err != nil {
+				return err
+			}
+			return visit(entry)
+		})
+	})
+}
+
+// search is a query with its snapshot.
+type search struct {
+	*matcher
+	resolver *resolver
+	top      *item
+}
+
+func (n *Namespace) runSearch(ctx context.Context, project claim.ProjectID, query Query, run func(*search) error) error {
 	m, err := newMatcher(query)
 	if err != nil {
 		return err
@@ -57,24 +76,34 @@ func (n *Namespace) Find(ctx context.Context, project claim.ProjectID, query Que
 			return err
 		}
 		m.text = r.newWordMatcher(query.Text)
-		visitCandidate := func(candidate *item) error {
-			if (candidate.path == topPath && top.isDirectory() && !m.mayMatchRoot(candidate)) || !slashpath.Contains(topPath, candidate.path) || !m.matchItem(candidate) {
-				return nil
-			}
-			entry, err := r.buildEntry(candidate)
-			if err != nil || !m.matchMetadata(&entry) || !m.text.matchEntry(&entry) {
-				return err
-			}
-			return visit(entry)
-		}
-		if candidates := m.selectCandidates(ctx, r, top); candidates != nil {
-			if err := visitCandidate(r.root); err != nil {
-				return err
-			}
-			return cmp.Or(r.visitPermanodes(ctx, candidates, visitCandidate), ctx.Err())
-		}
-		return r.walkItems(ctx, top, visitCandidate)
+		return run(&search{matcher: m, resolver: r, top: top})
 	})
+}
+
+// filterMatches returns a visitor of candidates that passes those that match to visit.
+func (s *search) filterMatches(visit func(*item) error) func(*item) error {
+	return func(candidate *item) error {
+		isOwnTop := candidate.path == s.top.path && s.top.isDirectory() && !s.mayMatchRoot(candidate)
+		if isOwnTop || !slashpath.Contains(s.top.path, candidate.path) || !s.matchItem(candidate) {
+			return nil
+		}
+		if entry := s.resolver.describeItem(candidate); !s.matchMetadata(&entry) || !s.text.matchEntry(&entry) {
+			return s.resolver.view.Err()
+		}
+		return visit(candidate)
+	}
+}
+
+func (s *search) visitMatches(ctx context.Context, visit func(*item) error) error {
+	r, visitCandidate := s.resolver, s.filterMatches(visit)
+	candidates := s.selectCandidates(ctx, r, s.top)
+	if candidates == nil {
+		return r.walkItems(ctx, s.top, visitCandidate)
+	}
+	if err := visitCandidate(r.root); err != nil {
+		return err
+	}
+	return cmp.Or(r.visitPermanodes(ctx, candidates, visitCandidate), ctx.Err())
 }
 
 func newMatcher(query Query) (m *matcher, err error) {
@@ -119,13 +148,21 @@ func (m *matcher) selectCandidates(ctx context.Context, r *resolver, top *item) 
 	case top.path == "":
 		return m.searchIndex(ctx, r, words)
 	}
-	var candidates []blob.Ref
-	for permanode := range m.searchIndex(ctx, r, words) {
-		if candidates = append(candidates, permanode); len(candidates) > maxCountedCandidates {
-			return nil // Most of them may be outside top.
-		}
+	candidates, isComplete := collectAtMost(m.searchIndex(ctx, r, words), maxCountedCandidates)
+	if !isComplete {
+		return nil // Most of them may be outside top.
 	}
 	return slices.Values(candidates)
+}
+
+func collectAtMost(permanodes iter.Seq[blob.Ref], limit int) (collected []blob.Ref, isComplete bool) {
+	for permanode := range permanodes {
+		if len(collected) == limit {
+			return collected, false
+		}
+		collected = append(collected, permanode)
+	}
+	return collected, true
 }
 
 func (r *resolver) isSmallSubtree(ctx context.Context, top *item) bool {
@@ -144,7 +181,7 @@ func (m *matcher) searchIndex(ctx context.Context, r *resolver, words []string) 
 	view := r.view
 	candidates, lowestCount := view.Search(m.computeBounds(), m.matchRow), math.MaxInt
 	if len(words) > 0 && m.Name == "" {
-		candidates = r.searchWord(ctx, slices.MaxFunc(words, func(a, b string) int { return len(a) - len(b) }))
+		candidates = r.searchRarestWord(ctx, words)
 	}
 	for _, key := range slices.Sorted(maps.Keys(m.metadata)) {
 		permanodes, count := view.SearchMetadata(key, m.metadata[key]), 0
@@ -212,13 +249,14 @@ func (r *resolver) visitPermanodes(ctx context.Context, permanodes iter.Seq[blob
 	return nil
 }
 
-func (m *matcher) matchItem(candidate *item) bool {
+func (m *matcher) matchItem(candidate *item) bool { return m.matchRow(buildSearchRow(candidate)) }
+
+func buildSearchRow(candidate *item) *fold.SearchRow {
 	value := candidate.head.Content()
-	row := fold.SearchRow{
+	return &fold.SearchRow{
 		LowerName: []byte(fold.NormalizeSearchText(candidate.realName)), IsFile: !candidate.isDirectory(), IsSymlink: value.IsSymlink,
 		IsBundle: value.IsBundle(), Size: value.GetSize(), ModTime: value.ModTime, AuthorPrefix: candidate.head.Author[:],
 	}
-	return m.matchRow(&row)
 }
 
 func (m *matcher) matchRow(row *fold.SearchRow) bool {

@@ -15,6 +15,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
+// maxRareWordCount bounds the results of a word that are read to tell whether it is rare.
+const maxRareWordCount = 2000
+
 // wordMatcher matches Query.Text. An entry has the words of its name, tags and attribute values, and inherits
 // those of the directories above it, except the root.
 type wordMatcher struct {
@@ -59,6 +62,17 @@ func (m *wordMatcher) listMissingWords(path string) []string {
 
 func (m *wordMatcher) matchEntry(entry *Entry) bool {
 	return len(omitOwnWords(m.listMissingWords(slashpath.GetParent(entry.Path)), entry)) == 0
+}
+
+// searchRarestWord is searchWord for the first word with few results, from the longest on, or else for the longest.
+func (r *resolver) searchRarestWord(ctx context.Context, words []string) iter.Seq[blob.Ref] {
+	words = slices.SortedStableFunc(slices.Values(words), func(a, b string) int { return len(b) - len(a) })
+	for index := 0; index < len(words) && len(words) > 1; index++ {
+		if permanodes, isComplete := collectAtMost(r.searchWord(ctx, words[index]), maxRareWordCount); isComplete {
+			return slices.Values(permanodes)
+		}
+	}
+	return r.searchWord(ctx, words[0])
 }
 
 // searchWord yields, once each, the permanodes that have word themselves, and then those that inherit it.

@@ -17,10 +17,11 @@ const limitSubtreeRequests = createLimiter(1);
 
 export const renderTagLink = (tag) => html.a({ class: 'tag truncate', href: formatRoute('search', { tag }) }, tag);
 
-/** Returns the order that the route selects. sort is "name", "size" or "mtime". */
+/** Returns the order that the route selects. sort is "name", "size", "mtime" or, in a search for words, "relevance". */
 export function parseOrder() {
-  const { sort, descending } = parseRoute().options;
-  return { sort: ['size', 'mtime'].includes(sort) ? sort : 'name', descending: Boolean(descending) };
+  const { sort, descending, name } = parseRoute().options;
+  if (['name', 'size', 'mtime'].includes(sort)) return { sort, descending: Boolean(descending) };
+  return name ? { sort: 'relevance', descending: false } : { sort: 'name', descending: Boolean(descending) };
 }
 
 /** Returns a link that changes options of the route as it is at the click. changes may be a function that returns them. */
@@ -76,7 +77,7 @@ export function markSelectedEntry(container) {
 function buildSortableColumn(label, sort, order, column) {
   const isSorted = order.sort === sort;
   // The route is ahead of order while a page loads.
-  const getChanges = () => ({ sort: sort !== 'name' && sort, descending: parseOrder().sort === sort ? !parseOrder().descending : sort !== 'name', page: 1 });
+  const getChanges = () => ({ sort, descending: parseOrder().sort === sort ? !parseOrder().descending : sort !== 'name', page: 1 });
   return {
     ...column,
     ariaSort: isSorted && (order.descending ? 'descending' : 'ascending'),

@@ -33,6 +33,7 @@ function renderForm(path, filters) {
 
 /** Merges the results of two requests in the order of the peer. */
 function sortEntries(entries, { sort, descending }) {
+  if (sort === 'relevance') return entries;
   const getValue = { name: () => 0, size: (entry) => entry.size, mtime: (entry) => Date.parse(entry.mtime) || 0 }[sort];
   const compareEntries = (left, right) => getValue(left) - getValue(right) || collator.compare(left.name, right.name) || collator.compare(left.path, right.path);
   const getGroup = (entry) => (entry.type === 'directory' ? 0 : 1);
@@ -44,7 +45,7 @@ function createResults(path, { name = '', ...filters }) {
   const loadResults = async (signal) => {
     const findEntries = (field) => getJson(buildUrl('find', path, { ...filters, after: formatStartOfDay(filters.after), [field]: name, ...parseOrder(), limit: maxResults + 1 }), signal);
     // A wildcard may also be a character of a tag.
-    const results = await Promise.all((/[*?]/.test(name) ? ['text', 'name'] : ['text']).map(findEntries));
+    const results = await Promise.all((/[*?]/.test(name) ? ['name', 'text'] : ['text']).map(findEntries));
     const entries = sortEntries([...new Map(results.flatMap((result) => result.entries).map((entry) => [entry.path, entry])).values()], parseOrder());
     await selection.checkHiddenEntries(entries.slice(0, maxResults), entries.length > maxResults, signal);
     return { entries: entries.slice(0, maxResults), hasMore: entries.length > maxResults, order: parseOrder() };
