@@ -122,6 +122,8 @@ type ProjectCopies struct {
 	KeeperCount int    `json:"keeper_count"`
 	// IsCatchingUp reports that this device lacks the claims for a count. CopyCount is then 0.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
+	// Reason names the keepers that did not answer, if any.
+	Reason string `json:"reason,omitempty"`
 }
 
 // PathRequest is the body of POST /v1/evict, /v1/fetch, /v1/pin and /v1/unpin.

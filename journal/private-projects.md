@@ -31,6 +31,9 @@ Expiry is one comparison outside the digest, and has a test of its own.
 A later review found what both miss. A device without its catalog subscribed with the ordinary operation, which made a private project count as created open, for good.
 Such a device now says that it does not know, and the claim that makes an open project private records that it was open.
 
+Such a device still saved into the open scope. It now saves into the project's own scope until it knows that the project is open, and reads both.
+If the project was open after all, that device loses deduplication between its new files and other projects.
+
 ## What remains weak
 
 - A project that was ever open makes every full member a valid author for good, those admitted later included. Only the sender's rule keeps their claims out.

@@ -54,3 +54,29 @@ Three passes of `bench commands` on a million files and an idle 8-core VM, inclu
 
 These names are sequential, like those of a camera. Names that share no trigrams fill a bitmap faster, and a query of one or two
 characters rules out nothing; both approach the former scan. Neither was timed.
+
+## Ranked results
+
+The first sorted search built an entry for every match, at about 35 µs each, so a word that a million names share would take half a minute.
+
+| Option | Result |
+| --- | --- |
+| Skip the rows that cannot beat the worst kept match | Rejected on paper: imports append in ascending time, so for "newest first" every row beats it. |
+| A threshold from one scan, and a second scan for the matches | Rejected on paper: a scan for each round, and a tie can be the whole project. |
+| A heap with the best row of each block | Chosen. One scan, and then one block for each result. |
+
+A search with up to 1,000 matches sorts them. A broader one reads the heap, and sorts everything after all if 10,000 candidates fail. Of several words, the first with under 2,000 results
+supplies the candidates; the longest word was the wrong choice for `clip day123`.
+
+`BenchmarkMillionFiles`, the best 200, on five idle cores:
+
+| Query | Matches | First version | Four scanning goroutines, and entries built only for the result |
+| --- | --- | --- | --- |
+| One file | 1 | 2 ms | 3 ms |
+| A common word in a directory | 1,000 | 55 ms | 31 ms |
+| A word of directories | 111,000 | 213 ms | 44 ms |
+| All files by relevance; time; name | 1,000,000 | 345; 313; 360 ms | 166; 174; 190 ms |
+| A common word, in directories with a ninth of the files | 111,000 | 1,212 ms | 540 ms |
+
+The last row misses the 200 ms: a row does not say which directory it is in, so 8,000 better rows are resolved and rejected. If the matches rank behind
+more than 10,000 such rows, the time is that of reading all of them.

@@ -30,7 +30,4 @@ Its time on long camera files, and its effect on edits, have not been measured.
 ## Left on the page
 
 - It does not manage the mount.
-- A keeper that hangs still goes unmarked for about 30 s.
-- Search orders by name, size or time before it cuts, not by relevance. Its time among a million files has not been measured with that order.
-- The offer to cancel a purge that has ended, and the room below the upload panel, have no test in the browser.
 - A browser in a snap cannot read the file that forwards it to the sign-in link.

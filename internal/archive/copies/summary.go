@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -87,6 +89,7 @@ func (s *Service) summarizeProject(ctx context.Context, project catalog.Project)
 	c := s.newCounter(devices, project.ID, CountOptions{Minimum: s.options.MinCopies})
 	// No file has fewer copies than the whole project.
 	report, err := c.finishReport(ctx, c.addFiles(ctx, "", func() bool { return c.report.FileCount > 0 && c.report.CopyCount <= fullCopyCount }))
+	result.Reason = DescribeSilentDevices(devices.listSilentKeepers())
 	isCutShort := ctx.Err() != nil || errors.Is(err, errcode.CatchingUp)
 	switch result.CopyCount = report.CopyCount; {
 	case err != nil && !isCutShort:
@@ -101,6 +104,30 @@ func (s *Service) summarizeProject(ctx context.Context, project catalog.Project)
 		return result, outcomeBelowMinimum, nil
 	}
 	return result, outcomeSufficient, nil
+}
+
+func (v *replicaQuery) listSilentKeepers() (names []string) {
+	for _, device := range v.devices {
+		if device.isKeeper && !device.hasAnswered {
+			names = append(names, v.service.getDeviceName(device.id))
+		}
+	}
+	return names
+}
+
+// DescribeSilentDevices returns a sentence that names the first devices, or "" if names is empty.
+func DescribeSilentDevices(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	var quoted []string
+	for _, name := range slices.Sorted(slices.Values(names))[:min(len(names), maxListedReasons)] {
+		quoted = append(quoted, strconv.Quote(name))
+	}
+	if omittedCount := len(names) - len(quoted); omittedCount > 0 {
+		quoted = append(quoted, english.Plural(omittedCount, "other", ""))
+	}
+	return english.WordSeries(quoted, "and") + " did not answer"
 }
 
 func (s *Service) countFullCopies(ctx context.Context, devices *replicaQuery, project catalog.Project) (int, error) {

@@ -121,6 +121,15 @@ func (s *Service) queryProject(ctx context.Context, q healthQuery) (apitype.Proj
 	}
 	if health.ShortCount > 0 {
 		health.State = apitype.HealthShort
+		var silentNames []string
+		for _, device := range counted.Devices {
+			if device.Cause == apitype.CauseUnreachable {
+				silentNames = append(silentNames, device.Name)
+			}
+		}
+		if len(silentNames) > 0 {
+			health.Reasons = append(health.Reasons, copies.DescribeSilentDevices(silentNames))
+		}
 	}
 	return health, err
 }

@@ -81,7 +81,7 @@ func addCopiesSummaryRows(rows table, summary apitype.CopiesSummary) {
 		rows.addRow(fmt.Sprintf("Projects below min_copies (%d):", summary.MinCopies))
 	}
 	for _, project := range summary.BelowMinCopies {
-		rows.addRow("  "+project.Project, describeProjectCopies(project))
+		rows.addRow("  "+project.Project, describeProjectCopies(project), project.Reason)
 	}
 	if len(summary.Unchecked) > 0 {
 		rows.addRow()

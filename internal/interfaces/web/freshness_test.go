@@ -52,7 +52,9 @@ func TestHealthWithdrawsACountThatItCannotRepeat(t *testing.T) {
 	page.waitForText("#view", "Counting the copies again")
 	page.waitForResult("0", `() => document.querySelectorAll('#view .success').length`)
 	gate.releaseRequests()
-	page.waitForText("#view", "1 of 2 copies")
+	page.waitForText("#view", "1 of 2 copies", "peer1", "did not answer")
+	page.activateControls("Projects")
+	page.waitForText("#view", "Kept by 2 devices", "1 of 2 copies", "peer1", "did not answer")
 }
 
 func TestShortProjectIsMarkedWithoutASubscriptionAndInTheSidebar(t *testing.T) {

@@ -2,10 +2,12 @@ package web_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -41,6 +43,26 @@ func TestDeviceWithoutASubscriptionShowsAndCancelsAPendingPurge(t *testing.T) {
 	page.waitForText("#toasts", "Canceled")
 	page.waitForResult("false", `() => document.body.innerText.includes('has purged')`)
 	openPage(t, founder, "film").waitForEntries("clip")
+}
+
+func TestEndedPurgeIsNotOfferedForACancel(t *testing.T) {
+	servers := startPeers(t, 2)
+	shortenPurgeDelay := func(index int) {
+		testutil.RequireNoError(t, config.Update(servers[index].Node.Options.Directory, func(settings *config.Config) { settings.PurgeDelay = time.Second }))
+		servers[index] = servers[index].Restart()
+	}
+	shortenPurgeDelay(0)
+	servers[0].WriteFile("film/clip", "clip")
+	servers[1].SyncProjects()
+	_, err := servers[0].Purge(t.Context(), apitype.PurgeRequest{Path: "film/clip", Confirm: true})
+	testutil.RequireNoError(t, err)
+	page := openPage(t, servers[0], "Space")
+	page.waitForText("#header", "1 other device has not confirmed")
+	page.activateControls("Keep the versions")
+	shortenPurgeDelay(1)
+	page.waitForResult("false", `() => document.querySelector('#view').innerText.includes('Pending purges')`)
+	page.activateControls("Keep on all devices")
+	page.waitForText("dialog", "no bytes are left to keep")
 }
 
 func TestCancelNamesAnotherPurgeThatCoversThePath(t *testing.T) {

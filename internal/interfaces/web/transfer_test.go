@@ -154,3 +154,20 @@ func TestImageIsShownAndVideoSeeksAndPlays(t *testing.T) {
 	page.checkView("video")
 	page.waitForResult("0", `() => document.querySelector('video').clientHeight - document.querySelector('.preview').clientHeight`)
 }
+
+func TestUploadPanelLeavesEveryControlReachable(t *testing.T) {
+	server := startPeers(t, 1)[0]
+	for index := range 30 {
+		server.WriteFile(fmt.Sprint("film/take ", index), "clip")
+	}
+	page := openPage(t, server, "film")
+	page.waitForText("#view", "take 29")
+	page.dropFiles(writeLocalFile(t, t.TempDir(), "z", "last"))
+	page.waitForText("#uploads", "1 of 1 file")
+	page.runActions(chromedp.EmulateViewport(1280, 800))
+	page.waitForResult("31", `() => [...document.querySelectorAll('#view td.controls a')].filter((control) => {
+		control.scrollIntoView({ block: 'start', behavior: 'instant' });
+		const { x, y, width, height } = control.getBoundingClientRect();
+		return !document.elementFromPoint(x + width / 2, y + height / 2).closest('#uploads');
+	}).length`)
+}

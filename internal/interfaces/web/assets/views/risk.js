@@ -43,6 +43,11 @@ function assessPooledRisk(project, health) {
   return health || isPoolHealthy() ? null : { tone: 'neutral', label: 'Copies not confirmed', advice: 'Some project in the pool is short of copies or not counted yet. See Health.' };
 }
 
+function describeShortage({ reason, keeper_count: keeperCount }, minCopies) {
+  if (keeperCount < minCopies) return 'Ask another member to keep this project.';
+  return reason ? formatSentence(reason) : 'Some devices that keep it lack files. Check its copies to see which.';
+}
+
 /**
  * Returns the tone, label and advice for a project at risk, or null. summary is the result of loadCopiesSummary, or a part of it.
  * Without it only the number of keepers and the health of the whole pool count.
@@ -59,6 +64,6 @@ export function assessRisk(project, summary) {
   return {
     tone: shortage.copy_count <= 1 ? 'danger' : 'warning',
     label: `${shortage.copy_count} of ${formatCopies(summary.min_copies)}`,
-    advice: shortage.keeper_count < summary.min_copies ? 'Ask another member to keep this project.' : 'Some devices that keep it are out of reach, or lack files. Check its copies to see which.',
+    advice: describeShortage(shortage, summary.min_copies),
   };
 }

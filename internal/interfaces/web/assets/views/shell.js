@@ -77,7 +77,7 @@ export function renderSidebar() {
   const loadCopies = async (signal) => {
     state.copiesSummary = await getMeshJson('/v1/copies', signal).catch(() => state.copiesSummary);
   };
-  const copiesLoader = createRegion({ isQuiet: true, intervalMs: 5000, load: loadCopies, render: () => null });
+  const copiesLoader = createRegion({ isQuiet: true, intervalMs: 5000, maxIdleMs: 5000, load: loadCopies, render: () => null });
   return [html.div({ class: 'brand' }, html.img({ src: '/assets/logo.svg', alt: '' }), 'pmesh'), navigation, html.div({ hidden: true }, copiesLoader)];
 }
 
