@@ -50,7 +50,7 @@ func TestFirstMatchesOfABroadSearchHaveTheRanksOfAFullSort(t *testing.T) {
 			testutil.RequireEqual(t, []bool{true, true}, []bool{len(all) > maxSortedCount, len(first) == 50})
 			for index, match := range first {
 				label := fmt.Sprint(query, ranking, index)
-				testutil.RequireEqual(t, fmt.Sprint(label, all[index].key), fmt.Sprint(label, match.key))
+				testutil.RequireEqual(t, fmt.Sprintf("%s %x", label, all[index].key), fmt.Sprintf("%s %x", label, match.key))
 			}
 		}
 	}
