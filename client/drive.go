@@ -28,3 +28,13 @@ func (c *Client) OpenDrive(ctx context.Context) (io.ReadWriteCloser, error) {
 	}
 	return connection, nil
 }
+
+// GetMount returns the state of the writable drive.
+func (c *Client) GetMount(ctx context.Context) (apitype.Mount, error) {
+	return getJSON[apitype.Mount](ctx, c, "/v1/mount", nil)
+}
+
+// SetMount makes the peer keep the drive mounted on mountPoint, also after restarts. An empty mountPoint unmounts it.
+func (c *Client) SetMount(ctx context.Context, mountPoint string) (apitype.Mount, error) {
+	return sendJSON[apitype.Mount](ctx, c, http.MethodPut, "/v1/mount", apitype.MountRequest{MountPoint: mountPoint})
+}

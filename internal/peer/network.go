@@ -39,6 +39,13 @@ func (p *Peer) UpdateNetworkSettings(modify func(*config.Config)) error {
 	return nil
 }
 
+// SaveSettings changes only the configuration file.
+func (p *Peer) SaveSettings(modify func(*config.Config)) error {
+	p.network.mutex.Lock()
+	defer p.network.mutex.Unlock()
+	return cmp.Or(p.readOnly.cause, config.Update(p.directory, modify))
+}
+
 func (p *Peer) applyNetworkSettings(settings config.Config) {
 	p.network.current = settings
 	p.transport.SetLimits(settings.UploadLimit, settings.DownloadLimit)

@@ -27,7 +27,7 @@ func ListRouteContracts() (contracts []RouteContract) {
 
 // ServeWithIdleTimeout is Serve without folders, and with another timeout for content that does not arrive.
 func ServeWithIdleTimeout(ctx context.Context, listener net.Listener, node *peer.Peer, token string, idleTimeout time.Duration) error {
-	server := newServer(node, nil, token, slog.New(slog.DiscardHandler))
+	server := newServer(node, nil, nil, token, slog.New(slog.DiscardHandler))
 	server.idleTimeout = idleTimeout
 	return server.serveListener(ctx, listener)
 }

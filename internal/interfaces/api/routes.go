@@ -106,6 +106,8 @@ func (s *Server) listRoutes() []route {
 
 		{http.MethodGet, "/v1/usage", respondJSON(s.getUsage)},
 		{http.MethodPost, "/v1/drive", respond(s.attachDrive)},
+		{http.MethodGet, "/v1/mount", respondJSON(s.getMount)},
+		{http.MethodPut, "/v1/mount", exchangeJSON(s.setMount)},
 		{http.MethodGet, "/v1/local", respondJSON(listLocalDirectory).withQuery("path")},
 		{http.MethodGet, "/v1/folders", respondJSON(s.listFolders)},
 		{http.MethodPost, "/v1/folders", exchangeJSON(s.addFolder)},

@@ -22,6 +22,9 @@ type Server struct {
 	gateway
 	peer    *peer.Peer
 	folders *folder.Manager
+	// mounter is nil for a peer that starts no mount. mountMutex serializes its changes.
+	mounter    Mounter
+	mountMutex sync.Mutex
 	// bundles is the namespace as users see it, with the members of bundles.
 	bundles    *bundleview.View
 	token      string
@@ -36,12 +39,12 @@ type Server struct {
 }
 
 // Serve answers requests on listener until ctx ends. It closes listener, and returns after the last handler has.
-func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders *folder.Manager, token string, logger *slog.Logger) error {
-	return newServer(node, folders, token, logger).serveListener(ctx, listener)
+func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders *folder.Manager, mounter Mounter, token string, logger *slog.Logger) error {
+	return newServer(node, folders, mounter, token, logger).serveListener(ctx, listener)
 }
 
-func newServer(node *peer.Peer, folders *folder.Manager, token string, logger *slog.Logger) *Server {
-	server := &Server{peer: node, folders: folders, gateway: newGateway(token, logger), token: token, idleTimeout: namespace.OnDemandTimeout}
+func newServer(node *peer.Peer, folders *folder.Manager, mounter Mounter, token string, logger *slog.Logger) *Server {
+	server := &Server{peer: node, folders: folders, mounter: mounter, gateway: newGateway(token, logger), token: token, idleTimeout: namespace.OnDemandTimeout}
 	server.bundles = bundleview.New(node.Namespace(), node.Content(), node.Retention())
 	server.thumbnails = thumbnail.New(node)
 	server.routes = server.listRoutes()

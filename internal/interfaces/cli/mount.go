@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"log/slog"
 	"runtime"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +16,7 @@ import (
 
 func newMountCommand(app *application) *cobra.Command {
 	options := mount.Options{Connect: app.openClient, Timeout: mount.DefaultTimeout}
+	isSupervised := false
 	command := &cobra.Command{
 		Use:   "mount LOCAL",
 		Short: "Show all subscribed projects as a file system",
@@ -33,6 +37,11 @@ The mount is read-only without --write. With it, a file becomes a new version wh
 			if err != nil {
 				return err
 			}
+			ctx, options.Unmount = context.WithCancel(ctx)
+			defer options.Unmount()
+			if isSupervised {
+				return serveSupervised(ctx, localPath, options, app.Stdout)
+			}
 			return mount.Serve(ctx, localPath, options, func() { app.printNotice("mounted on %s; press Ctrl-C to unmount", paths[0]) })
 		}),
 	}
@@ -42,5 +51,17 @@ The mount is read-only without --write. With it, a file becomes a new version wh
 	}
 	command.Flags().BoolVar(&options.IsStreaming, "stream", true, "fetch only the ranges that are read; with --stream=false, open waits for the whole file")
 	addDurationFlag(command, &options.Timeout, "timeout", "fail an operation after the peer was down, or no content arrived, for this long (default 30s)")
+	command.Flags().BoolVar(&isSupervised, supervisedFlag, false, "print one line with the result of the mount")
+	_ = command.Flags().MarkHidden(supervisedFlag) // It fails only for an unknown flag.
 	return command
+}
+
+// serveSupervised writes one line to output. The reader of a second one may have ended, which would kill this process.
+func serveSupervised(ctx context.Context, mountPoint string, options mount.Options, output io.Writer) error {
+	var printResult sync.Once
+	err := mount.Serve(ctx, mountPoint, options, func() { printResult.Do(func() { fmt.Fprintln(output, mountedLine) }) })
+	if err != nil {
+		printResult.Do(func() { fmt.Fprintln(output, err) })
+	}
+	return err
 }

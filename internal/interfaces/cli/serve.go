@@ -69,22 +69,24 @@ func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
 	defer background.Close()
 	background.Go(func() { releaseMemoryWhenIdle(background.Context()) })
 	// The mount outlasts a reopening of the peer. It ends first, so that the peer still learns of the last closes.
-	if settings, err := config.Load(directory); err == nil && settings.MountPoint != "" { // Opening the peer reports an error.
-		peerContext, stopPeer := context.WithCancel(context.WithoutCancel(ctx))
-		mountContext, stopMount := context.WithCancel(ctx)
-		defer stopMount()
-		background.Go(func() {
-			defer stopPeer()
-			keepMounted(mountContext, directory, expandHome(settings.MountPoint), logger)
-		})
-		ctx = peerContext
+	mountContext, stopMount := context.WithCancel(ctx)
+	defer stopMount()
+	mounter := newMountSupervisor(mountContext, directory, logger)
+	if settings, err := config.Load(directory); err == nil { // Opening the peer reports an error.
+		mounter.SetMountPoint(settings.MountPoint)
 	}
+	ctx, stopPeer := context.WithCancel(context.WithoutCancel(ctx))
+	background.Go(func() {
+		defer stopPeer()
+		<-mountContext.Done()
+		mounter.SetMountPoint("")
+	})
 	for {
 		node, err := peer.Open(peer.Options{Directory: directory, Logger: logger, Release: readBuildInfo().Version, HasOwnDisk: hasOwnDisk})
 		if err != nil {
 			return err
 		}
-		if err = serveUntilReplaced(ctx, node, logger); errors.Is(err, atomicfile.ErrDirectoryReplaced) {
+		if err = serveUntilReplaced(ctx, node, mounter, logger); errors.Is(err, atomicfile.ErrDirectoryReplaced) {
 			return err // The process exits as in a crash, because Close would write into the other directory.
 		}
 		indexErr := node.Store().Err()
@@ -105,9 +107,9 @@ func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
 }
 
 // serveUntilReplaced is serveAPI, but abandons it as soon as the peer's directory is no longer at its path.
-func serveUntilReplaced(ctx context.Context, node *peer.Peer, logger *slog.Logger) (err error) {
+func serveUntilReplaced(ctx context.Context, node *peer.Peer, mounter api.Mounter, logger *slog.Logger) (err error) {
 	result := make(chan error, 1)
-	go func() { result <- serveAPI(ctx, node, logger) }()
+	go func() { result <- serveAPI(ctx, node, mounter, logger) }()
 	for isServing := true; isServing; {
 		select {
 		case err = <-result:
@@ -122,7 +124,7 @@ func serveUntilReplaced(ctx context.Context, node *peer.Peer, logger *slog.Logge
 }
 
 // serveAPI returns when ctx ends or the peer's index fails.
-func serveAPI(ctx context.Context, node *peer.Peer, logger *slog.Logger) error {
+func serveAPI(ctx context.Context, node *peer.Peer, mounter api.Mounter, logger *slog.Logger) error {
 	token, err := config.ReadToken(node.Directory())
 	if err != nil {
 		return err
@@ -157,5 +159,5 @@ func serveAPI(ctx context.Context, node *peer.Peer, logger *slog.Logger) error {
 		case <-ctx.Done():
 		}
 	})
-	return api.Serve(ctx, listener, node, folders, token, logger)
+	return api.Serve(ctx, listener, node, folders, mounter, token, logger)
 }

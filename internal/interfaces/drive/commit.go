@@ -249,7 +249,7 @@ func (d *Drive) failSaveLocked(next *save, err error) {
 	}
 	for _, member := range damaged {
 		if f := member.file; errors.Is(member.err, errUnsynced) && f.needsVerification {
-			f.IsUnclosed, f.needsVerification, err = true, false, errChanged
+			f.IsUnclosed, f.LastClose, f.needsVerification, err = true, closeNone, false, errChanged
 			d.changes.addFile(f)
 		}
 	}

@@ -54,10 +54,14 @@ func startOnDisk(t *testing.T, nodeCount int, disk *faultfs.FS) *adapter {
 func (a *adapter) attach() {
 	bundles := bundleview.New(a.node.Namespace(), a.node.Content(), a.node.Retention())
 	a.core = drive.Open(drive.Options{Peer: a.node.Peer, Bundles: bundles, FS: a.node.FS(), Logger: a.node.Options.Logger})
+	a.connect()
+}
+
+func (a *adapter) connect(handles ...drive.Handle) {
 	near, far := net.Pipe()
 	a.core.Serve(far)
 	a.client = drive.NewClient(near)
-	testutil.RequireNoError(a.t, a.client.Call("Drive.Attach", drive.AttachRequest{Version: drive.ProtocolVersion, IdleTimeout: time.Minute}, nil))
+	testutil.RequireNoError(a.t, a.client.Call("Drive.Attach", drive.AttachRequest{Version: drive.ProtocolVersion, IdleTimeout: time.Minute, Handles: handles}, nil))
 }
 
 func (a *adapter) restartOn(disk *faultfs.FS) {

@@ -115,19 +115,19 @@ func (v *fileView) readSource(ctx context.Context, buffer []byte, offset int64) 
 	return err
 }
 
-// computeChecksum hashes the extents of the view.
-func (v *fileView) computeChecksum() (uint64, error) {
+// hashExtents returns the digest of the extents of the view.
+func (v *fileView) hashExtents() (*xxhash.Digest, error) {
 	digest, buffer := xxhash.New(), make([]byte, min(v.end, checksumBufferSize))
 	for _, written := range v.extents.extents {
 		for offset := written.start; offset < written.end; offset += int64(len(buffer)) {
 			part := buffer[:min(int64(len(buffer)), written.end-offset)]
 			if err := v.readData(part, offset); err != nil {
-				return 0, err
+				return nil, err
 			}
 			_, _ = digest.Write(part) // It never fails.
 		}
 	}
-	return digest.Sum64(), nil
+	return digest, nil
 }
 
 // readFile reads the present bytes of f into buffer, and returns their number, which is less only at the end of the file.
@@ -164,11 +164,15 @@ func (d *Drive) writeFile(ctx context.Context, f *file, data []byte, offset int6
 	case len(data) == 0:
 		return nil
 	}
-	dataID, err := d.beginWrite(ctx, f, written)
+	dataID, checksum, err := d.beginWrite(ctx, f, written)
 	if err != nil {
 		return err
 	}
 	writeErr := d.journal.writeData(dataID, data, offset)
+	if checksum != nil {
+		_, _ = checksum.digest.Write(data) // It never fails.
+		checksum.writeCount += 2           // Any other change before the end of this write outdates it.
+	}
 	return d.runLocked(ctx, func() error {
 		f.activeWriteCount--
 		f.writeCount.Add(1)
@@ -177,6 +181,7 @@ func (d *Drive) writeFile(ctx context.Context, f *file, data []byte, offset int6
 			return writeErr
 		}
 		f.extents.addExtent(written)
+		f.checksum = checksum
 		f.Size, f.ModTime, f.isInTransaction, f.hasExplicitModTime = max(f.Size, written.end), time.Now().UnixNano(), true, false
 		d.changes.writes = append(d.changes.writes, writeState{FileID: f.ID, Offset: offset, Length: int64(len(data)), ModTime: f.ModTime})
 		d.classifyHeaderLocked(f, data, offset)
@@ -185,8 +190,8 @@ func (d *Drive) writeFile(ctx context.Context, f *file, data []byte, offset int6
 	})
 }
 
-// beginWrite waits for space, and returns the data file of f. The caller then decrements activeWriteCount.
-func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID uint64, err error) {
+// beginWrite waits for space, and returns the data file of f and the result of takeChecksum. The caller then decrements activeWriteCount.
+func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID uint64, checksum *runningChecksum, err error) {
 	var byteCount int64
 	err = d.runLocked(ctx, func() error {
 		byteCount = 2 * f.extents.countAbsent(written) // The store gets the bytes while the data file still has them.
@@ -199,7 +204,7 @@ func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID
 		err = d.waitForSpace(ctx, byteCount)
 	}
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	isCounted := false
 	// The journal must say that the file is changed before an earlier extent is overwritten.
@@ -213,9 +218,9 @@ func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID
 			}
 			d.changes.addFile(f)
 		}
+		checksum = f.takeChecksum(written.start)
 		f.activeWriteCount, dataID, isCounted = f.activeWriteCount+1, f.DataID, true
-		f.writeCount.Add(1)
-		d.markChangedLocked(f)
+		d.beginByteChangeLocked(f)
 		return nil
 	})
 	if err != nil && isCounted {
@@ -223,12 +228,11 @@ func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID
 		defer d.mutex.Unlock()
 		f.activeWriteCount--
 	}
-	return dataID, err
+	return dataID, checksum, err
 }
 
 func (d *Drive) truncateLocked(f *file, size int64) {
-	f.writeCount.Add(1)
-	d.markChangedLocked(f)
+	d.beginByteChangeLocked(f)
 	if size == 0 {
 		d.endTransactionLocked(f.slot)
 		if d.setSourceLocked(f, version{}); f.Header != headerSidecar {

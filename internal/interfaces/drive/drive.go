@@ -140,6 +140,7 @@ func Open(options Options) *Drive {
 		d.openErr = fmt.Errorf("the unpublished files of the drive cannot be read: %w", err)
 		options.Logger.Error("cannot read the journal of the drive", "error", err)
 	} else if len(d.directories)+len(d.takenLocks) > 0 {
+		d.completeClosedFilesLocked()
 		d.startPublisherLocked()
 	}
 	options.Peer.Retention().SetOverlay(d)

@@ -133,7 +133,9 @@ type fileState struct {
 	IsChanged bool `json:",omitzero"`
 	// IsUnclosed is set from an open for writing until the last writer's release. Without a writer, the file is interrupted.
 	IsUnclosed bool `json:",omitzero"`
-	// Checksum covers the extents at the last release. It tells whether they have survived a loss of power.
+	// LastClose is closeNone for a file without IsUnclosed, unless its session has ended before the release.
+	LastClose closeKind `json:",omitzero"`
+	// Checksum covers the extents at the last close. It tells whether they have survived a loss of power.
 	Checksum uint64     `json:",omitzero"`
 	Header   headerKind `json:",omitzero"`
 }
@@ -159,6 +161,8 @@ type file struct {
 	changeTime  time.Time
 	// writeCount rises before and after each change of its own bytes. It can be read without the mutex.
 	writeCount atomic.Uint64
+	// checksum is nil or outdated after a change that was no append.
+	checksum *runningChecksum
 	// hasExplicitModTime is set if a program has set ModTime since the last write.
 	hasExplicitModTime bool
 	// isInTransaction is set for a database from a write until its next fsync, or the removal of its journal.
@@ -244,7 +248,7 @@ func (d *Drive) setSourceLocked(f *file, source version) {
 		d.wake.Notify()
 	}
 	f.Source, f.DataID, f.Checksum, f.extents, f.isDataListed, f.needsVerification = source, 0, 0, extentSet{}, false, false
-	if f.sourceReader = nil; !f.IsDirectory {
+	if f.sourceReader, f.checksum = nil, nil; !f.IsDirectory {
 		f.Size, f.SourceLength = source.Content.Root.Size, source.Content.Root.Size
 	}
 	d.holdSourceLocked(f)

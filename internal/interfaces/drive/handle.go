@@ -23,6 +23,12 @@ func (d *Drive) addHandleLocked(id uint64, added *handle) {
 	f := d.addFileLocked(added.file)
 	d.handles[id] = added
 	if f.handleCount++; added.isWriter {
+		// A database also changes through its log.
+		if !f.IsUnclosed && f.IsChanged && !f.needsVerification && f.Header != headerDatabase {
+			f.LastClose = closeReleased
+		} else if !f.IsUnclosed || f.LastClose == closeReported {
+			f.LastClose = closeNone
+		}
 		f.writerCount, f.IsUnclosed, f.needsVerification = f.writerCount+1, true, false
 		d.changes.addFile(f)
 	}
@@ -118,49 +124,6 @@ func (d *Drive) resolveOpenLocked(ctx context.Context, request OpenRequest) (n *
 		err = d.checkStoredSidecarLocked(ctx, n)
 	}
 	return n, f, err
-}
-
-// releaseHandle closes a handle. After the last writer, the file is complete.
-func (d *Drive) releaseHandle(id uint64) error {
-	d.mutex.Lock()
-	released := d.handles[id]
-	if released == nil {
-		d.mutex.Unlock()
-		return nil // It is a repeated request.
-	}
-	delete(d.handles, id)
-	f, releaseTime := released.file, time.Now()
-	f.releaseCount++
-	// The checksum is computed while the handle still counts, so no publication starts meanwhile.
-	for released.isWriter && f.writerCount == 1 && f.DataID != 0 && f.slot != nil {
-		view, changeCount := d.newViewLocked(f, extent{0, f.Size}), f.changeCount
-		d.mutex.Unlock()
-		checksum, _ := view.computeChecksum() // The publisher's read reports an error.
-		view.closeData()
-		d.mutex.Lock()
-		if f.Checksum = checksum; f.changeCount == changeCount {
-			break
-		}
-	}
-	defer d.mutex.Unlock()
-	f.releaseCount--
-	if f.handleCount--; released.isWriter {
-		f.writerCount--
-		f.IsUnclosed = f.writerCount > 0
-		d.changes.addFile(f)
-	}
-	if f.handleCount == 0 {
-		f.sourceReader = nil
-	}
-	if s := f.slot; s != nil {
-		if released.isWriter && f.IsChanged && releaseTime.After(f.changeTime) {
-			f.changeTime = releaseTime
-		}
-		d.queueSlotLocked(s)
-		d.settleSlotLocked(s)
-	}
-	d.releaseFileLocked(f)
-	return d.writeChangesLocked()
 }
 
 // changeAttributes applies request as one write of the file, so that a truncation without a handle also closes it.

@@ -137,7 +137,7 @@ var errUnsynced = errors.New("a loss of power has damaged bytes that were not sy
 func (d *Drive) storeFile(ctx context.Context, writer *content.Writer, next *save) (err error) {
 	defer next.view.closeData()
 	if next.needsVerification {
-		if checksum, err := next.view.computeChecksum(); checksum != next.state.Checksum || err != nil {
+		if digest, err := next.view.hashExtents(); err != nil || digest.Sum64() != next.state.Checksum {
 			return errors.Join(errUnsynced, err)
 		}
 	}

@@ -195,6 +195,13 @@ type WriteRequest struct {
 	Data     []byte
 }
 
+// CloseReport says that the program which has opened a handle and written through it is closing a descriptor of it.
+type CloseReport struct {
+	HandleID uint64
+	// IsWithdrawn is set if no release has followed within ReleaseDelay, so that another descriptor is open.
+	IsWithdrawn bool
+}
+
 // ChangeRequest sets the attributes whose flags are set.
 type ChangeRequest struct {
 	Target

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
@@ -25,7 +26,8 @@ type Session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// ended is closed once no request is running.
-	ended chan struct{}
+	ended            chan struct{}
+	unmountRequested workqueue.Signal
 	// attachment is nil until Attach has succeeded.
 	attachment atomic.Pointer[AttachRequest]
 }
@@ -38,7 +40,7 @@ func (d *Drive) Serve(connection io.ReadWriteCloser) {
 }
 
 func (d *Drive) runSession(connection io.ReadWriteCloser) {
-	s := &Session{drive: d, ended: make(chan struct{})}
+	s := &Session{drive: d, ended: make(chan struct{}), unmountRequested: workqueue.NewSignal()}
 	s.ctx, s.cancel = context.WithCancel(d.tasks.Context())
 	context.AfterFunc(s.ctx, func() { connection.Close() })
 	server := rpc.NewServer()
@@ -56,7 +58,9 @@ func (d *Drive) runSession(connection io.ReadWriteCloser) {
 		open.file.handleCount, open.file.writerCount = 0, 0
 	}
 	clear(d.handles)
-	d.session, d.awaitsAttach = nil, true
+	d.awaitsAttach = true
+	d.completeClosedFilesLocked()
+	d.session = nil
 }
 
 // cancelingConnection calls cancel when a read fails.
@@ -84,18 +88,14 @@ func (s *Session) Attach(request AttachRequest, _ *struct{}) error {
 	}
 	d.attachMutex.Lock()
 	defer d.attachMutex.Unlock()
-	d.mutex.Lock()
-	previous := d.session
-	d.mutex.Unlock()
-	if previous != nil {
-		timeout := time.After(detachTimeout)
+	if previous := d.getSession(); previous != nil {
 		if previous != s && previous.attachment.Load().MountID == request.MountID {
 			previous.cancel()
-			timeout = nil
 		}
 		select {
-		case <-previous.ended:
-		case <-timeout:
+		case <-previous.ctx.Done():
+			<-previous.ended
+		case <-time.After(detachTimeout):
 			return fmt.Errorf("%w: it has one already; unmount that, or mount without --write", ErrRefused)
 		}
 	}
@@ -130,6 +130,9 @@ func (d *Drive) restoreHandlesLocked(handles []Handle) {
 		if f.IsUnclosed && f.writerCount == 0 && (!f.IsChanged || s == nil || isSidecar(s) || isTransient(s)) {
 			f.IsUnclosed = false
 			d.changes.addFile(f)
+		}
+		if !f.IsUnclosed {
+			d.setLastCloseLocked(f, closeNone)
 		}
 		if s != nil && s.isDisplaced && f.isInterrupted() {
 			d.unlinkSlotLocked(s)
@@ -286,6 +289,11 @@ func (s *Session) Sync(handleID uint64, _ *struct{}) error {
 		}
 		return s.drive.syncFile(open.file)
 	})
+}
+
+// ReportClose lets a file be published whose Release does not arrive because the mount ends.
+func (s *Session) ReportClose(report CloseReport, _ *struct{}) error {
+	return s.runRequest(func() error { return s.drive.reportClose(report) })
 }
 
 // Release closes a handle.

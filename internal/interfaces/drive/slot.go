@@ -224,7 +224,7 @@ func (d *Drive) settleSlotLocked(s *slot) {
 		if database := findDatabaseSlot(s); database != nil {
 			d.settleSlotLocked(database)
 		}
-	case f.IsChanged || f.IsUnclosed || f.isPublishing || len(f.members) > 0:
+	case f.IsChanged || f.IsUnclosed || f.LastClose != closeNone || f.isPublishing || len(f.members) > 0:
 	case f.Header != headerDatabase || d.removeSidecarsLocked(s):
 		d.removeSlotLocked(s)
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// releaseDelay bounds the time from the return of a close to its Release, which the kernel sends in the background.
-const releaseDelay = 2 * time.Second
+// ReleaseDelay bounds the time from the return of a close to its Release, which the kernel sends in the background.
+const ReleaseDelay = 2 * time.Second
 
 // mayBeClosedLocked reports whether the last writer of f may have closed it before requestTime, or is closing it.
 func (d *Drive) mayBeClosedLocked(f *file, requestTime time.Time) bool {
 	hasWriter := f.writerCount > 0 || (f.IsUnclosed && d.awaitsAttach)
-	return f.releaseCount > 0 || (hasWriter && f.changeTime.Before(requestTime) && time.Since(requestTime) < releaseDelay)
+	return f.releaseCount > 0 || (hasWriter && f.changeTime.Before(requestTime) && time.Since(requestTime) < ReleaseDelay)
 }
 
 // findAwaitedLocked returns a slot that isSelected accepts and whose publication waits for no program, or nil. That

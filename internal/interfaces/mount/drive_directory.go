@@ -175,7 +175,7 @@ func (d *driveDirectory) Create(request context.Context, name string, flags, mod
 		return nil, nil, 0, errno
 	}
 	child := d.newChild(request, name, opened.Attributes, requestTime, out)
-	handle, openFlags := child.Operations().(*driveFile).newHandle(opened, open.IsWriter)
+	handle, openFlags := child.Operations().(*driveFile).newHandle(request, opened, open.IsWriter)
 	return child, handle, openFlags, 0
 }
 

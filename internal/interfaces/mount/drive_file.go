@@ -120,34 +120,42 @@ func (f *driveFile) Open(request context.Context, flags uint32) (fs.FileHandle, 
 	if errno != 0 {
 		return nil, 0, errno
 	}
-	handle, openFlags := f.newHandle(opened, open.IsWriter)
+	handle, openFlags := f.newHandle(request, opened, open.IsWriter)
 	return handle, openFlags, 0
 }
 
 // newHandle drops the kernel's cache unless that has the file's bytes. It also drops it if a writer may load a
 // published version, because the peer has to see that read.
-func (f *driveFile) newHandle(opened *adapter.Handle, isWriter bool) (_ *driveHandle, openFlags uint32) {
+func (f *driveFile) newHandle(request context.Context, opened *adapter.Handle, isWriter bool) (_ *driveHandle, openFlags uint32) {
+	caller, _ := fuse.FromContext(request)
+	if !isWriter || !canReportClose(caller.Pid) {
+		openFlags = fuse.FOPEN_NOFLUSH
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	ref, writeCount := opened.Content.Ref, f.writeCount.Load()
 	isCached := ref != "" && ref == f.cachedRef && writeCount == f.cachedWriteCount && !isWriter
-	if openFlags = fuse.FOPEN_NOFLUSH; isCached || (ref == "" && f.openCount > 0) {
+	if isCached || (ref == "" && f.openCount > 0) {
 		openFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	f.cachedRef, f.cachedWriteCount, f.openCount = ref, writeCount, f.openCount+1
-	return &driveHandle{file: f, opened: opened}, openFlags
+	return &driveHandle{file: f, opened: opened, openerID: caller.Pid}, openFlags
 }
 
 // driveHandle is an open file of the writable mount.
 type driveHandle struct {
 	file   *driveFile
 	opened *adapter.Handle
+	// openerID is the thread that has opened the file.
+	openerID   uint32
+	hasWritten atomic.Bool
 }
 
 var _ interface {
 	fs.FileReader
 	fs.FileWriter
 	fs.FileFsyncer
+	fs.FileFlusher
 	fs.FileReleaser
 } = (*driveHandle)(nil)
 
@@ -160,11 +168,21 @@ func (h *driveHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse
 // Write implements fs.FileWriter.
 func (h *driveHandle) Write(_ context.Context, data []byte, offset int64) (uint32, syscall.Errno) {
 	h.file.writeCount.Add(1)
+	h.hasWritten.Store(true)
 	return uint32(len(data)), h.opened.WriteAt(data, offset)
 }
 
 // Fsync implements fs.FileFsyncer.
 func (h *driveHandle) Fsync(context.Context, uint32) syscall.Errno { return h.opened.Sync() }
+
+// Flush implements fs.FileFlusher. Each close of a descriptor waits for it, whereas Release follows in the background.
+// A shell's close before the first write, and the close of a child process, do not end a save.
+func (h *driveHandle) Flush(request context.Context) syscall.Errno {
+	if caller, _ := fuse.FromContext(request); !h.hasWritten.Load() || !isSameProcess(caller.Pid, h.openerID) || !canReportClose(caller.Pid) {
+		return 0
+	}
+	return h.opened.ReportClose()
+}
 
 // Release implements fs.FileReleaser. It follows the last close of the descriptor and the end of its mappings.
 func (h *driveHandle) Release(context.Context) syscall.Errno {

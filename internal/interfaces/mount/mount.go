@@ -34,8 +34,10 @@ type Options struct {
 	Timeout time.Duration
 	// Logger gets the cause of every EIO and ENOSPC.
 	Logger *slog.Logger
+	// Unmount, if not nil, is called when the peer asks the drive's mount to end. It must not block.
+	Unmount func()
 }
 
 func (o Options) newPeer() *adapter.Peer {
-	return adapter.NewPeer(adapter.Options{Connect: o.Connect, IsStreaming: o.IsStreaming, Timeout: o.Timeout, Logger: o.Logger})
+	return adapter.NewPeer(adapter.Options{Connect: o.Connect, IsStreaming: o.IsStreaming, Timeout: o.Timeout, Logger: o.Logger, Unmount: o.Unmount})
 }

@@ -31,6 +31,11 @@ func getProgramName(processID uint32) string {
 	return unix.ByteSliceToString(info.Proc.P_comm[:])
 }
 
+func isSameProcess(processID, otherProcessID uint32) bool { return processID == otherProcessID }
+
+// canReportClose is false, because the peer could not tell the last descriptor of a file from another.
+func canReportClose(uint32) bool { return false }
+
 // Serve mounts the file system on the empty directory mountPoint, which it creates if necessary, and
 // calls onMounted. It returns once another program has unmounted it, or it has done so because ctx ended.
 func Serve(ctx context.Context, mountPoint string, options Options, onMounted func()) error {

@@ -48,6 +48,14 @@ func getProgramName(threadID uint32) string {
 	return program[strings.LastIndexByte(program, '/')+1:]
 }
 
+// isSameProcess reports whether two threads that are running belong to one process.
+func isSameProcess(threadID, otherThreadID uint32) bool {
+	return threadID == otherThreadID || unix.Access(fmt.Sprintf("/proc/%d/task/%d", threadID, otherThreadID), unix.F_OK) == nil
+}
+
+// canReportClose is false for a thread of this process, which would wait for itself in a fork that closes the file.
+func canReportClose(threadID uint32) bool { return unix.Tgkill(os.Getpid(), int(threadID), 0) != nil }
+
 // Serve mounts the file system on the empty directory mountPoint, which it creates if necessary, and
 // calls onMounted. It returns once another program has unmounted it, or it has done so because ctx ended.
 func Serve(ctx context.Context, mountPoint string, options Options, onMounted func()) error {

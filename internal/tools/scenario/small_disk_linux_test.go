@@ -61,8 +61,7 @@ func findMountProcess(t *testing.T, peer *launcher.Peer) (processID int) {
 }
 
 func TestDriveKeepsItsFilesThroughKillsOfThePeerAndTheMount(t *testing.T) {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	testutil.RequirePrerequisite(t, errors.Join(err, device.Close()))
+	requireFUSE(t)
 	mountPoint := filepath.Join(t.TempDir(), "mesh")
 	cluster, devices := startDevices(t, 2, launcher.Options{})
 	peer, path := cluster.Peer(0), filepath.Join(mountPoint, "film/render")
@@ -75,7 +74,7 @@ func TestDriveKeepsItsFilesThroughKillsOfThePeerAndTheMount(t *testing.T) {
 	})
 	defer file.Close()
 	mountID := findMountProcess(t, peer)
-	_, err = file.WriteString("first, ")
+	_, err := file.WriteString("first, ")
 	peer.Kill()
 	testutil.RequireNoError(t, errors.Join(err, peer.Start(t.Context())))
 	_, err = file.WriteString("second")

@@ -53,7 +53,7 @@ func StartServer(t testing.TB, node *peertest.Node) *Server {
 	testutil.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
-	go func() { result <- api.Serve(ctx, listener, node.Peer, folders, token, node.Options.Logger) }()
+	go func() { result <- api.Serve(ctx, listener, node.Peer, folders, nil, token, node.Options.Logger) }()
 	server := &Server{Client: client.New(listener.Addr().String(), token), Node: node, Token: token, t: t}
 	server.stopAPI = sync.OnceFunc(func() {
 		defer folders.Close()

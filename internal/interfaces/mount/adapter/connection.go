@@ -121,6 +121,9 @@ func (d *Drive) attach() (*session, error) {
 func (d *Drive) stayAttached() {
 	for ctx := d.peer.tasks.Context(); ctx.Err() == nil; _ = timing.Sleep(ctx, maxRetryDelay) {
 		if opened, err := d.attach(); err == nil { // The next request reports a failure.
+			if opened.client.Call(drive.ServiceName+".WaitForUnmountRequest", struct{}{}, &struct{}{}) == nil && d.peer.options.Unmount != nil {
+				d.peer.options.Unmount()
+			}
 			<-opened.ended
 		}
 	}

@@ -26,6 +26,8 @@ type Handle struct {
 	// published, if not nil, reads the file with read-ahead until isWritten is set.
 	published *Reader
 	isWritten atomic.Bool
+	// withdrawal is nil until the first ReportClose.
+	withdrawal atomic.Pointer[time.Timer]
 }
 
 // ConvertAttributes returns the fields that an entry of the API shares with attributes.
@@ -97,9 +99,28 @@ func (h *Handle) Sync() syscall.Errno {
 	return errno
 }
 
+// ReportClose returns once the file would be published even if the mount ended before Release.
+func (h *Handle) ReportClose() syscall.Errno {
+	sendReport := func(isWithdrawn bool) syscall.Errno {
+		report := drive.CloseReport{HandleID: h.id, IsWithdrawn: isWithdrawn}
+		_, errno := request[drive.CloseReport, struct{}]{method: "ReportClose", argument: report, subject: h.remotePath}.send(h.connection)
+		return errno
+	}
+	h.replaceWithdrawal(nil)
+	// The mount times this, because a peer that was paused cannot tell whether the mount has outlasted the delay.
+	defer func() { h.replaceWithdrawal(time.AfterFunc(drive.ReleaseDelay, func() { _ = sendReport(true) })) }()
+	return sendReport(false)
+}
+
+func (h *Handle) replaceWithdrawal(timer *time.Timer) {
+	if previous := h.withdrawal.Swap(timer); previous != nil {
+		previous.Stop()
+	}
+}
+
 // Release returns once the peer knows that the file is closed, however long it is down, or the mount ends.
 func (h *Handle) Release() {
-	if h.published != nil {
+	if h.replaceWithdrawal(nil); h.published != nil {
 		h.connection.readers.removeHandle(h)
 		h.published.Close()
 	}

@@ -24,6 +24,8 @@ type Options struct {
 	Timeout time.Duration
 	// Logger gets the cause of every EIO and ENOSPC.
 	Logger *slog.Logger
+	// Unmount, if not nil, is called when the peer asks the drive's mount to end. It must not block.
+	Unmount func()
 }
 
 // Peer is the connection of one mount. It is safe for concurrent use.

@@ -145,8 +145,6 @@ func (s *fileSystem) Write(_ string, data []byte, offset int64, handle uint64) (
 	return len(data)
 }
 
-func (*fileSystem) Flush(string, uint64) int { return 0 }
-
 func (s *fileSystem) Fsync(_ string, _ bool, handle uint64) int {
 	return convertErrno(s.findFile(handle).opened.Sync())
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
@@ -24,6 +25,8 @@ type driveEditor struct {
 	*actor
 	// process is nil while there is no mount.
 	process *exec.Cmd
+	// failedPaths has the files whose saves in place have returned an error, and which the drive may hold back as partial.
+	failedPaths []string
 }
 
 // canMount reports whether this user can mount file systems through FUSE on Linux.
@@ -60,29 +63,21 @@ func (e *driveEditor) startMount(ctx context.Context) error {
 	return nil
 }
 
-// acceptInterruptedFiles does what the status asks for the files whose close a mount has not passed on before its end.
-func (e *driveEditor) acceptInterruptedFiles(ctx context.Context) error {
-	if err := e.startMount(ctx); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, documentReadTimeout)
-	defer cancel()
-	status, err := e.peer.Client().GetStatus(ctx)
-	for _, warning := range status.Warnings {
-		var remotePath string
-		if _, scanErr := fmt.Sscanf(warning, "%q was open for writing", &remotePath); scanErr != nil {
-			continue
+// acceptFailedSaves does what the status asks of a user whose program has reported an error. No acknowledged save needs it.
+func (e *driveEditor) acceptFailedSaves() {
+	e.failedPaths = slices.DeleteFunc(e.failedPaths, func(path string) bool {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return false
 		}
-		file, openErr := os.OpenFile(filepath.Join(e.getMountPoint(), remotePath), os.O_WRONLY, 0)
-		err = errors.Join(err, openErr, file.Close())
-	}
-	return err
+		return file.Close() == nil
+	})
 }
 
 func (e *driveEditor) runFinalRound(ctx context.Context, round int) {
 	const attemptCount = 3
-	if round < attemptCount {
-		_ = e.acceptInterruptedFiles(ctx) // The checker judges a save that stays unpublished.
+	if round < attemptCount && len(e.failedPaths) > 0 && e.startMount(ctx) == nil {
+		e.acceptFailedSaves()
 		e.stopMount(os.Interrupt)
 	}
 }
@@ -99,10 +94,10 @@ func (e *driveEditor) stopMount(signal os.Signal) {
 
 // editRow saves in place or, for a plain file, sometimes by a rename. It skips a document that it cannot read.
 func (e *driveEditor) editRow(ctx context.Context, name string, rowIndex int, random *rand.Rand) {
-	if e.process == nil && e.acceptInterruptedFiles(ctx) != nil {
-		e.stopMount(os.Interrupt)
+	if e.startMount(ctx) != nil {
 		return
 	}
+	e.acceptFailedSaves()
 	root, parts := filepath.Join(e.getMountPoint(), e.project), listParts(name)
 	partIndex := rowIndex / maxRoundCount % len(parts)
 	// A bundle keeps its version while a member is open for writing.
@@ -133,7 +128,11 @@ func (e *driveEditor) editRow(ctx context.Context, name string, rowIndex int, ra
 		if action.Files, action.SHA256 = rows, hashBytes(saved); isByRename {
 			return saveByRename(file, saved)
 		}
-		return writeAndClose(file, splitDocument(saved, len(parts))[partIndex])
+		err := writeAndClose(file, splitDocument(saved, len(parts))[partIndex])
+		if err != nil {
+			e.failedPaths = append(e.failedPaths, file.Name())
+		}
+		return err
 	})
 	if random.IntN(mountKillInterval) == 0 {
 		e.stopMount(os.Kill)
