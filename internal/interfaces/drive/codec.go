@@ -16,7 +16,9 @@ type codec struct {
 	input      *bufio.Reader
 	output     *bufio.Writer
 	decoder    *gob.Decoder
-	encoder    *gob.Encoder
+	// outputMutex guards output and encoder.
+	outputMutex sync.Mutex
+	encoder     *gob.Encoder
 }
 
 // writeHeader precedes the data of a WriteRequest.
@@ -25,8 +27,8 @@ type writeHeader struct {
 	Offset, Length int64
 }
 
-// pooledBufferSize is the size of the buffers for large writes, which is the greatest that Linux sends.
-const pooledBufferSize = 1 << 20
+// A write of over minPooledSize bytes gets a buffer of pooledBufferSize, which is the greatest that Linux sends.
+const minPooledSize, pooledBufferSize = 32 << 10, 1 << 20
 
 var writeBuffers = sync.Pool{New: func() any { return new([pooledBufferSize]byte) }}
 
@@ -43,6 +45,8 @@ func NewClient(connection io.ReadWriteCloser) *rpc.Client {
 }
 
 func (c *codec) writeMessage(header, body any, data []byte) (err error) {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
 	if err = c.encoder.Encode(header); err == nil {
 		err = c.encoder.Encode(body)
 	}
@@ -79,7 +83,7 @@ func (c *codec) ReadRequestBody(body any) error {
 	case header.Length < 0 || header.Length > MaxIOSize:
 		c.connection.Close()
 		return fmt.Errorf("a write has %d bytes, and the limit is %d", header.Length, MaxIOSize)
-	case header.Length > pooledBufferSize/32 && header.Length <= pooledBufferSize:
+	case header.Length > minPooledSize && header.Length <= pooledBufferSize:
 		write.Data = writeBuffers.Get().(*[pooledBufferSize]byte)[:header.Length]
 	default:
 		write.Data = make([]byte, header.Length)

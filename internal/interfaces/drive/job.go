@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/pipeline"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
@@ -59,10 +61,17 @@ func (d *Drive) startJobLocked(ctx context.Context, files []*file, isSmall bool)
 		saves[index].runs = f.slot.sealRuns()
 	}
 	d.hasSmallJob = d.hasSmallJob || isSmall
+	var commitTime time.Time
+	if s := files[0].slot; isStoredEarly(s) {
+		commitTime, _ = getDueTime(s)
+	}
 	d.tasks.Go(func() {
 		writer := d.peer.Content().NewWriter(files[0].Project)
 		d.storeSaves(ctx, writer, saves, isSmall)
 		flushErr := writer.Flush(ctx)
+		if delay := time.Until(commitTime); delay > 0 && saves[0].err == nil {
+			flushErr = cmp.Or(flushErr, timing.Sleep(ctx, delay))
+		}
 		d.mutex.Lock()
 		d.takeClaimsLocked()
 		for _, next := range saves {

@@ -135,6 +135,13 @@ func getDueTime(s *slot) (dueTime time.Time, isPending bool) {
 	return dueTime, true
 }
 
+// isStoredEarly reports whether the file of s is stored during its delay. Its job then waits for the rest of that. After
+// one attempt in vain it is not, because a program may keep reopening it.
+func isStoredEarly(s *slot) bool {
+	f := s.file
+	return f != nil && f.Size > saverule.MaxMediumSize && f.SourceLength == 0 && !f.IsUnclosed && f.Header != headerDatabase && s.retryTime.IsZero()
+}
+
 // getRemovalDelay returns how long the name of s may be absent within one save. That is longer if the save is likely, or
 // if it would otherwise replace a version that no program has read.
 func getRemovalDelay(s *slot) time.Duration {
@@ -176,6 +183,9 @@ func (d *Drive) startJobsLocked(ctx context.Context) (wakeTime time.Time) {
 			continue
 		}
 		dueTime, isPending := getDueTime(s)
+		if isPending && isStoredEarly(s) {
+			dueTime = f.changeTime.Add(saverule.MinDelay)
+		}
 		switch {
 		case !isPending:
 			delete(d.queue, s)

@@ -45,8 +45,8 @@ func (d *Drive) runSession(connection io.ReadWriteCloser) {
 	context.AfterFunc(s.ctx, func() { connection.Close() })
 	server := rpc.NewServer()
 	_ = server.RegisterName(ServiceName, s) // It fails only for a type without methods.
-	// ServeCodec waits for the running requests, which the failed read cancels.
-	server.ServeCodec(newCodec(cancelingConnection{connection, s.cancel}))
+	// This waits for the running requests, which the failed read cancels.
+	serveRequests(server, newCodec(cancelingConnection{connection, s.cancel}))
 	s.cancel()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

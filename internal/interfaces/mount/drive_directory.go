@@ -175,7 +175,10 @@ func (d *driveDirectory) Create(request context.Context, name string, flags, mod
 		return nil, nil, 0, errno
 	}
 	child := d.newChild(request, name, opened.Attributes, requestTime, out)
-	handle, openFlags := child.Operations().(*driveFile).newHandle(request, opened, open.IsWriter)
+	file := child.Operations().(*driveFile)
+	// The peer's data file caches the bytes already. The kernel's second copy took a third of the time of a write.
+	file.isUncached = flags&syscall.O_ACCMODE == syscall.O_WRONLY && d.system.mapsUncachedFiles.Load()
+	handle, openFlags := file.newHandle(request, opened, open.IsWriter)
 	return child, handle, openFlags, 0
 }
 

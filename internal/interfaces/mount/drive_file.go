@@ -28,6 +28,8 @@ type driveFile struct {
 
 	mutex     sync.Mutex
 	openCount int
+	// isUncached is set from a creation for writing only until no handle is left.
+	isUncached bool
 	// The kernel's cache has only bytes of the tree cachedRef while writeCount is cachedWriteCount.
 	cachedRef        string
 	cachedWriteCount uint64
@@ -138,6 +140,9 @@ func (f *driveFile) newHandle(request context.Context, opened *adapter.Handle, i
 	if isCached || (ref == "" && f.openCount > 0) {
 		openFlags |= fuse.FOPEN_KEEP_CACHE
 	}
+	if f.isUncached {
+		openFlags |= fuse.FOPEN_DIRECT_IO
+	}
 	f.cachedRef, f.cachedWriteCount, f.openCount = ref, writeCount, f.openCount+1
 	return &driveHandle{file: f, opened: opened, openerID: caller.Pid}, openFlags
 }
@@ -190,5 +195,6 @@ func (h *driveHandle) Release(context.Context) syscall.Errno {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.file.openCount--
+	h.file.isUncached = h.file.isUncached && h.file.openCount > 0
 	return 0
 }

@@ -36,6 +36,8 @@ type fileSystem struct {
 	pathMutex sync.RWMutex
 	// directoryCount gives each directory of the drive a kernel inode of its own.
 	directoryCount atomic.Uint64
+	// mapsUncachedFiles is set if the kernel can map a file whose writes bypass its cache, as Linux can since 6.6.
+	mapsUncachedFiles atomic.Bool
 }
 
 func serveFUSE(ctx context.Context, mountPoint string, options Options, onMounted func()) error {
@@ -56,6 +58,7 @@ func serveFUSE(ctx context.Context, mountPoint string, options Options, onMounte
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s, which needs %s: %w", mountPoint, fuseRequirement, err)
 	}
+	system.mapsUncachedFiles.Store(server.KernelSettings().Flags64()&uncachedMapCapability != 0)
 	onMounted()
 	return system.waitForUnmount(ctx, server, mountPoint)
 }
@@ -103,7 +106,7 @@ func buildFUSEOptions(options Options) *fs.Options {
 		},
 	}
 	if options.IsWritable {
-		built.Options, built.MaxWrite = nil, maxWriteSize
+		built.Options, built.MaxWrite, built.ExtraCapabilities = nil, maxWriteSize, uncachedMapCapability
 	}
 	return built
 }

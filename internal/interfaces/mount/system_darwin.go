@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	fuseRequirement    = "macFUSE"
-	maxNameLength      = 255
-	isStaleOpenRetried = false
+	fuseRequirement       = "macFUSE"
+	maxNameLength         = 255
+	isStaleOpenRetried    = false
+	uncachedMapCapability = 0
 )
 
 // detachMount removes a mount, even one that is in use.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -17,7 +18,8 @@ const (
 	// maxNameLength is FUSE_NAME_MAX. The kernel fails a whole listing that has a longer name.
 	maxNameLength = 1024
 	// isStaleOpenRetried is set if the kernel resolves a path again after open has returned ESTALE.
-	isStaleOpenRetried = true
+	isStaleOpenRetried    = true
+	uncachedMapCapability = fuse.CAP_DIRECT_IO_ALLOW_MMAP
 )
 
 // detachMount removes a mount, even one that is in use.
