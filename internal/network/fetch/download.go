@@ -453,6 +453,7 @@ func (d *download) newWriteRequest() store.WriteRequest {
 	if (isSmall(size) || (size <= maxWholeTreeSize && d.priority == priorityEdit)) && d.getFileRoot() == d.key.root {
 		request.PackClass, request.IsPaced = store.PackClassSmall, d.priority == priorityEdit && !d.hasReader()
 	}
+	request.IsEdit = d.priority == priorityEdit
 	request.MayUseReserve = (d.priority == priorityEdit || d.priority == priorityCurrent) && size <= maxReserveFileSize && d.getFileRoot() == d.key.root
 	return request
 }

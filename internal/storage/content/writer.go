@@ -17,6 +17,8 @@ const (
 	recordOverhead = 128
 	// writeSlotCount bounds a pack class's full requests in flight, over all writers.
 	writeSlotCount = 16
+	// maxEditSize is the bulk content up to which a writer's requests have store.WriteRequest.IsEdit.
+	maxEditSize = 4 << 20
 )
 
 // Writer stores the files of one command, which share store requests and therefore fsyncs.
@@ -45,6 +47,8 @@ type Writer struct {
 	err error
 	// hasFailedFile is set once a file has ended without a root.
 	hasFailedFile bool
+	// bulkSize is the size of all bulk requests so far.
+	bulkSize int
 }
 
 // writeRequest is a group of blobs that go to the store together.
@@ -179,6 +183,10 @@ func (w *Writer) addBlob(ctx context.Context, file *fileWriter, root tree.Root, 
 	if root.Depth == 0 {
 		file.size += root.Size
 	}
+	if file.packClass == store.PackClassBulk {
+		w.bulkSize += len(data)
+		request.IsEdit = w.bulkSize <= maxEditSize
+	}
 	isFull, err := request.size >= max(minRequestSize, w.manager.chunker.MaxChunkSize()), w.err
 	if isFull {
 		delete(w.openRequests, file.packClass)
@@ -217,6 +225,9 @@ func (w *Writer) submitOpenRequest(packClass store.PackClass) {
 // submitFullRequest waits for a slot. It cannot be cancelled, because the request may hold other files' blobs.
 func (w *Writer) submitFullRequest(request *writeRequest) {
 	slots := w.manager.writeSlots[request.PackClass]
+	if request.IsEdit {
+		slots = w.manager.writeSlots[store.PackClassSmall] // An import holds all slots of the bulk class.
+	}
 	slots <- struct{}{}
 	w.manager.store.Submit(request.WriteRequest, func(err error) {
 		w.finishRequest(request, err)

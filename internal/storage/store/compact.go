@@ -219,7 +219,7 @@ type packCopy struct {
 
 // compactPack puts the copy of pack on target.
 func (s *Store) compactPack(ctx context.Context, pack packName, target *packDisk) (freedBytes int64, err error) {
-	if err := s.Write(ctx, WriteRequest{PackClass: pack.packClass, packToClose: pack}); err != nil {
+	if err := s.closeOpenPack(ctx, pack); err != nil {
 		return 0, err
 	}
 	row, _ := s.locations.getPack(pack.id)

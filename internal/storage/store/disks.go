@@ -24,10 +24,12 @@ import (
 // packDisk is a directory of packs with its write queues: the one in the peer directory, or one period in which an added
 // disk is online.
 type packDisk struct {
-	directory      *packDirectory
-	space          spacePolicy
-	reserveShares  reserveShares
-	lanes          [packClassCount]*lane
+	directory     *packDirectory
+	space         spacePolicy
+	reserveShares reserveShares
+	lanes         [laneCount]*lane
+	// backlogCount is the number of unfinished bulk requests without WriteRequest.IsEdit.
+	backlogCount   atomic.Int64
 	saltOffset     uint64 // random; a compaction adds it to the salt of its source
 	tables         erasedTables
 	canShareBlocks bool
@@ -43,7 +45,14 @@ type packDisk struct {
 	writeErr atomic.Pointer[error]
 }
 
-// lane is the sequence of packs of one class on one disk.
+// A disk has a lane at the index of each pack class, and a second one for bulk packs at editLaneIndex. That takes the
+// edits while the first has a backlog, because one group of an import takes up to a second.
+const (
+	editLaneIndex = packClassCount
+	laneCount     = editLaneIndex + 1
+)
+
+// lane is a sequence of packs of one class on one disk.
 type lane struct {
 	packClass PackClass
 	disk      *packDisk
@@ -60,12 +69,12 @@ func (s *Store) newPackDisk(directory *packDirectory) *packDisk {
 	if size := s.disks.options.packSize; size > 0 {
 		created.space.packSize = size
 	}
-	for packClass := range packClassCount {
+	for index, packClass := range [laneCount]PackClass{PackClassSmall, PackClassBulk, editLaneIndex: PackClassBulk} {
 		target := &lane{packClass: packClass, disk: created}
 		target.queue = newCommitQueue(min(maxGroupBytes, created.space.packSize), func() bool { return s.index.isBehind() }, func(writes []*pendingWrite) groupTimes {
 			return s.commitGroup(target, writes)
 		})
-		created.lanes[packClass] = target
+		created.lanes[index] = target
 	}
 	return created
 }

@@ -117,6 +117,9 @@ func (s *Store) findDiskOfRoot(write *pendingWrite) *packDisk {
 
 // finishOnDisk follows each attempt of write. It reports whether another disk has taken over a request that failed.
 func (s *Store) finishOnDisk(write *pendingWrite, err error) (isRerouted bool) {
+	if write.isBacklog() {
+		write.disk.backlogCount.Add(-1)
+	}
 	if write.queuedBytes == 0 {
 		return false
 	}
@@ -132,13 +135,23 @@ func (s *Store) finishOnDisk(write *pendingWrite, err error) (isRerouted bool) {
 		return false
 	}
 	write.err = nil
-	if queue := write.getQueue(); queue.enqueue(write) {
+	if queue := write.selectQueue(); queue.enqueue(write) {
 		go queue.commitAll()
 	}
 	return true
 }
 
-func (w *pendingWrite) getQueue() *commitQueue { return w.disk.lanes[w.PackClass].queue }
+// selectQueue returns the queue of one attempt on w.disk, which finishOnDisk must follow.
+func (w *pendingWrite) selectQueue() *commitQueue {
+	if w.isBacklog() {
+		w.disk.backlogCount.Add(1)
+	} else if w.PackClass == PackClassBulk && (w.packToClose != packName{} || w.disk.backlogCount.Load() > 0) {
+		return w.disk.lanes[editLaneIndex].queue
+	}
+	return w.disk.lanes[w.PackClass].queue
+}
+
+func (w *pendingWrite) isBacklog() bool { return w.PackClass == PackClassBulk && !w.IsEdit }
 
 // getBulkFreeBytes counts the reserve once, and the room above it once for each file system. It is no more than the
 // free space of the peer directory once that is within its reserve, because all content needs room in the index.

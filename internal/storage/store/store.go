@@ -77,6 +77,8 @@ type WriteRequest struct {
 	OperationCount int
 	// IsPaced lets a small request for which no program waits share a later fsync while the disk is busy.
 	IsPaced bool
+	// IsEdit marks a bulk request with content of a short write. It does not wait for bulk requests without the mark.
+	IsEdit bool
 	// MayUseReserve lets received content, of a current file of up to 1 MiB, use its Project's share of the free-space reserve.
 	MayUseReserve bool
 	// UsesBallast treats the records like decisions on a full disk. It is for the few bytes that freeing space needs.
@@ -301,7 +303,9 @@ func (s *Store) Close() error {
 	s.operations.refuseNew()
 	s.operations.running.Wait()
 	for _, online := range s.listOnlineDisks() {
-		s.sealOpenPack(online.lanes[PackClassBulk])
+		for _, target := range online.lanes {
+			s.sealOpenPack(target)
+		}
 	}
 	var err error
 	if writer := s.home.lanes[PackClassSmall].writer; writer != nil {

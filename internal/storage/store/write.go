@@ -36,7 +36,7 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 		return err
 	}
 	// On an idle pack class the caller commits its own request, which saves two goroutine wake-ups.
-	queue := write.getQueue()
+	queue := write.selectQueue()
 	if queue.enqueue(write) && queue.commitOnce() {
 		go queue.commitAll()
 	}
@@ -52,14 +52,14 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 }
 
 // Submit is Write without waiting. The store retains the records until it calls done, which must not
-// block. Valid requests without decisions that have the same PackClass, disk and flow complete in the order of submission.
+// block. Valid requests without decisions or IsEdit that have the same PackClass, disk and flow complete in the order of submission.
 func (s *Store) Submit(request WriteRequest, done func(error)) {
 	write, err := s.prepareWrite(request, done)
 	if err != nil {
 		done(err)
 		return
 	}
-	if queue := write.getQueue(); queue.enqueue(write) {
+	if queue := write.selectQueue(); queue.enqueue(write) {
 		go queue.commitAll()
 	}
 }
@@ -246,6 +246,15 @@ func (s *Store) getWriter(target *lane) (*packWriter, error) {
 	}
 	target.writer = writer
 	return writer, nil
+}
+
+// closeOpenPack returns once no lane appends to pack.
+func (s *Store) closeOpenPack(ctx context.Context, pack packName) error {
+	err := s.Write(ctx, WriteRequest{PackClass: pack.packClass, packToClose: pack})
+	if err == nil && pack.packClass == PackClassBulk {
+		err = s.Write(ctx, WriteRequest{PackClass: pack.packClass, IsEdit: true, packToClose: pack})
+	}
+	return err
 }
 
 // createPackOn creates and registers a pack.
