@@ -12,6 +12,8 @@ The shared machine had a load average of 150 to 1,800 at the time, so 150 peers 
 After [the tree learned to leave late parents](push-tree.md), three questions remained that 150 peers cannot answer, since they have too few hubs and fill ten cores.
 Does the p99 now stay below 1 s on the seed that failed and on a new one? What do the shortcuts between hubs gain, on the same machines? Does 80 edits a second still collapse?
 
+With a lane of the store for edits, the next questions were: what is now the longest stage of the slowest edits, and where do documents, 200 edits a second and downlinks of 100 Mbit/s stand? None of those three had run at full size with the present tree, and 150 peers on one machine have neither its hubs nor its fan-out.
+
 ## Method
 
 `pmesh-cluster generate households --peers 600` (seed 1) ran on 140 VMs with two cores, as [the manual](../docs/cluster.md#several-machines) describes. All peer directories were on the VMs' disks.

@@ -109,8 +109,9 @@ func (n *HouseholdNetwork) addEmulatedHousehold(household int) error {
 }
 
 // NewMachineHousehold makes this machine the router of one household. machineIPs has the IPv4 address of each
-// household's machine, and the network between those sets the rates and delays. It needs root. It turns on IP
-// forwarding, and adds a bridge and an nftables table until Close.
+// household's machine, and the network between those sets the rates and delays. The router itself limits an uplink
+// that is slower than its downlink. It needs root. It turns on IP forwarding, and adds a bridge and an
+// nftables table until Close.
 func NewMachineHousehold(header schedule.Header, options HouseholdOptions, machineIPs []netip.Addr, household int) (*HouseholdNetwork, error) {
 	return newMachineHousehold(header, options, machineIPs, household, nil)
 }
@@ -163,7 +164,13 @@ func removeRouter(machine *Node) {
 func (n *HouseholdNetwork) addHousehold(household int, router *Node, extraRules []string) error {
 	n.routers[household], router.PublicIP = router, getHouseholdIP(household)
 	lanIP := netip.AddrFrom4([4]byte{192, 168, byte(1 + household%250), 1})
-	if err := cmp.Or(router.addBridge(lanIP), router.SetParameter("ipv4/ip_forward", "1")); err != nil {
+	var err error
+	if link := n.header.Households[household]; n.internet == nil && link.UploadMbit < link.DownloadMbit {
+		err = router.addShapedLAN(lanIP, link.UploadMbit, n.options.QueueDelay)
+	} else {
+		err = router.addBridge(lanIP)
+	}
+	if err := cmp.Or(err, router.SetParameter("ipv4/ip_forward", "1")); err != nil {
 		return err
 	}
 	outbound := fmt.Sprintf("iifname %s oifname != %s", lanInterface, lanInterface)

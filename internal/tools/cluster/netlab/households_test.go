@@ -105,13 +105,19 @@ func TestMachinesAreRoutersOfTheirHouseholds(t *testing.T) {
 			machines, machineIPs = append(machines, machine), append(machineIPs, lan.lastLeasedIP)
 		}
 		var networks []*HouseholdNetwork
+		header := createHouseholdHeader()
+		header.Households[1].UploadMbit = 2
 		for household, machine := range machines[:2] {
-			network, err := newMachineHousehold(createHouseholdHeader(), HouseholdOptions{BasePort: 1000}, machineIPs, household, machine.namespace)
+			network, err := newMachineHousehold(header, HouseholdOptions{BasePort: 1000, QueueDelay: time.Second}, machineIPs, household, machine.namespace)
 			testutil.RequireNoError(t, err)
 			networks = append(networks, network)
 		}
-		address, clientIPs := listenOnPeer(t, networks[1], 1, 1000)
+		address, clientIPs := listenOnPeer(t, networks[1], 1, 110_000)
+		start := time.Now()
 		testutil.RequireNoError(t, downloadFrom(networks[0].peerHosts[0], address, time.Minute))
+		if expected, actual := 400*time.Millisecond, time.Since(start); actual < expected {
+			t.Errorf("110 kB on an uplink of 2 Mbit/s: expected at least %s, actual %s", expected, actual)
+		}
 		if expected, actual := getHouseholdIP(0), <-clientIPs; actual != expected {
 			t.Errorf("source address: expected %s, actual %s", expected, actual)
 		}

@@ -21,6 +21,8 @@ type Node struct {
 	PublicIP netip.Addr
 	// lanIP is a router's address in its /24 subnet, and lastLeasedIP the last one that it gave a host.
 	lanIP, lastLeasedIP netip.Addr
+	// lanSwitch, if not nil, has the bridge of a router's LAN.
+	lanSwitch *Node
 	// mappings is nil until EnablePortMapping.
 	mappings *portMappings
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 )
 
 // NAT is the way in which a router maps ports. Each value is an nftables statement.
@@ -41,6 +42,19 @@ func (n *Node) addBridge(lanIP netip.Addr) error {
 		fmt.Sprintf("address add %s/24 dev %s", lanIP, lanInterface), fmt.Sprintf("link set %s up", lanInterface))
 }
 
+// addShapedLAN is addBridge with the bridge in a namespace of its own, whose cable to the router carries uploadMbit Mbit/s.
+func (n *Node) addShapedLAN(lanIP netip.Addr, uploadMbit float64, queueDelay time.Duration) (err error) {
+	if n.lanSwitch, err = n.lab.AddHost(); err != nil {
+		return err
+	}
+	n.lanIP, n.lastLeasedIP = lanIP, lanIP
+	return cmp.Or(n.addCable(lanInterface, n.lanSwitch),
+		n.runScript("ip", fmt.Sprintf("address add %s/24 dev %s", lanIP, lanInterface), fmt.Sprintf("link set %s up", lanInterface)),
+		n.lanSwitch.runScript("ip", fmt.Sprintf("link add %s type bridge mcast_snooping 0", lanInterface),
+			fmt.Sprintf("link set %s up", lanInterface), fmt.Sprintf("link set uplink master %s up", lanInterface)),
+		n.lanSwitch.LimitUplink(int64(uploadMbit*1e6), queueDelay))
+}
+
 // AddRouter returns a home router: a LAN with NAT and a firewall towards the internet.
 func (l *Lab) AddRouter(nat NAT, uplink Uplink) (*Node, error) {
 	router, err := l.AddLAN()
@@ -64,7 +78,8 @@ func (n *Node) JoinLAN(router *Node) error {
 		gateway = router.lanIP
 	}
 	name := fmt.Sprint(interfacePrefix, n.index)
-	return cmp.Or(router.addCable(name, n), router.runScript("ip", fmt.Sprintf("link set %s master %s up", name, lanInterface)),
+	lanSwitch := cmp.Or(router.lanSwitch, router)
+	return cmp.Or(lanSwitch.addCable(name, n), lanSwitch.runScript("ip", fmt.Sprintf("link set %s master %s up", name, lanInterface)),
 		n.configureUplink(netip.PrefixFrom(router.lastLeasedIP, 24), gateway))
 }
 

@@ -20,6 +20,7 @@ import (
 const (
 	preparationLead   = 2 * time.Second
 	preparationBudget = 2 << 30
+	maxEarlySize      = preparationBudget * 3 / 4
 	streamBufferSize  = 8 << 20
 )
 
@@ -35,9 +36,20 @@ type payload struct {
 	release func()
 }
 
-// preparePayloads generates the content of tasks, which are in time order, ahead of their times.
-func preparePayloads(ctx context.Context, tasks []*task) error {
+// preparePayloads generates the content of tasks, which are in time order, ahead of their times. It uses the time
+// until start too, because the generation of a clip would take a core from the peers for about a second.
+func preparePayloads(ctx context.Context, tasks []*task, start time.Time) error {
 	budget := semaphore.NewWeighted(preparationBudget)
+	var earlySize int64
+	for _, task := range tasks {
+		if task.payload == nil {
+			continue
+		}
+		if earlySize += task.payload.content.Size; earlySize > maxEarlySize || time.Until(start) < preparationLead || ctx.Err() != nil {
+			break
+		}
+		task.payload.prepareData(budget)
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for _, task := range tasks {

@@ -68,7 +68,7 @@ func (r *runner) replaySteps(ctx context.Context, phase history.Phase, start tim
 	}
 
 	var group errgroup.Group
-	group.Go(func() error { return preparePayloads(replayContext, tasks) })
+	group.Go(func() error { return preparePayloads(replayContext, tasks, start) })
 	for _, queue := range queues {
 		group.Go(func() error {
 			for _, task := range queue {
