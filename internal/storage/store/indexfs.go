@@ -77,7 +77,7 @@ func (f *indexFS) Open(name string, options ...vfs.OpenOption) (file vfs.File, e
 	if err != nil {
 		return nil, err
 	}
-	return tableFile{file, f}, nil
+	return &tableFile{File: file, fs: f}, nil
 }
 
 // readTable marks the index corrupt if each attempt of operation fails with an I/O error.
@@ -87,20 +87,6 @@ func (f *indexFS) readTable(operation func() error) error {
 		f.markCorrupt(err)
 	}
 	return err
-}
-
-// tableFile is a table of the index that is open for reading.
-type tableFile struct {
-	vfs.File
-	fs *indexFS
-}
-
-func (t tableFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	err = t.fs.readTable(func() (err error) {
-		count, err = t.File.ReadAt(buffer, offset)
-		return err
-	})
-	return count, err
 }
 
 func (f *indexFS) Remove(name string) error {
