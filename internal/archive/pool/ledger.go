@@ -18,8 +18,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 )
 
-// maxChangedCount bounds the changed trees that are remembered. Beyond it, the planner scans the open rows.
-const maxChangedCount = 1 << 14
+const (
+	// maxChangedCount bounds the changed trees that are remembered. Beyond it, the planner scans the open rows.
+	maxChangedCount = 1 << 14
+	// The index is flushed once records with minFlushedCount entries are followed by none for flushDelay.
+	minFlushedCount = 1024
+	flushDelay      = time.Second
+)
 
 // hostState is what this host knows about one with which it shares a group, or about itself.
 type hostState struct {
@@ -122,6 +127,9 @@ type ledger struct {
 	changes                    changes
 	// appendedLogs maps each log that has grown since takeAppendedLogs to whether all of its new records are routine.
 	appendedLogs map[logKey]bool
+	// unflushedCount is the number of entries since flushAfterBurst last flushed. The last of them was written at entryTime.
+	unflushedCount int
+	entryTime      time.Time
 }
 
 func newLedger(index *pebble.DB, self placement.HostKey) *ledger {
@@ -248,6 +256,21 @@ func (l *ledger) updateRows(id claim.ProjectID, update func(*rowBatch) error) er
 	batch := l.newRowBatch(project)
 	defer batch.Close()
 	return update(batch)
+}
+
+// flushAfterBurst makes the logs durable. The hosts would otherwise send each other their tails again after a crash,
+// however much later that comes.
+func (l *ledger) flushAfterBurst() (err error) {
+	l.mutex.Lock()
+	isDue := l.unflushedCount >= minFlushedCount && time.Since(l.entryTime) >= flushDelay
+	if isDue {
+		l.unflushedCount = 0
+	}
+	l.mutex.Unlock()
+	if isDue {
+		_, err = l.index.AsyncFlush()
+	}
+	return err
 }
 
 // saveHosts stores the silences, which change without a record.

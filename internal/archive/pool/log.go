@@ -337,6 +337,9 @@ func (l *ledger) recordAppendLocked(r record, silence time.Duration) {
 	if author.link != previous.link || author.isOpen(author.CapacityBytes) != previous.isOpen(author.CapacityBytes) || !author.disks.Equal(previous.disks) {
 		l.recordHostChangeLocked()
 	}
+	if len(r.entries) > 0 {
+		l.unflushedCount, l.entryTime = l.unflushedCount+len(r.entries), time.Now()
+	}
 	isRoutine, isListed := l.appendedLogs[r.logKey]
 	l.appendedLogs[r.logKey], l.changes.hasRecords = r.flags.has(flagRoutine) && (isRoutine || !isListed), true
 	l.appended.Notify()

@@ -181,7 +181,7 @@ func (p *planner) takeStep(ctx context.Context) error {
 	if !p.hosting.Accepted.Includes(p.hosting.Served) || !p.departing.Load().IsEmpty() {
 		p.onReleased()
 	}
-	return p.publishSummary()
+	return errors.Join(p.publishSummary(), p.ledger.flushAfterBurst())
 }
 
 // observeMesh reads the catalog and the links, and takes the step's snapshot.
