@@ -141,7 +141,7 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 	}
 	for project, linked := range devices {
 		slices.SortFunc(linked, claim.DeviceID.Compare)
-		p.options.Engine.LinkDevices(project, slices.Compact(linked)...)
+		p.options.Engine.LinkSources(project, slices.Compact(linked)...)
 	}
 	return nil
 }

@@ -167,6 +167,6 @@ func (s *Service) linkHolders(ctx context.Context, project claim.ProjectID) {
 				holders = slices.SortedFunc(maps.Keys(heldCounts), func(a, b claim.DeviceID) int { return cmp.Compare(heldCounts[b], heldCounts[a]) })
 			}
 		}
-		s.options.Engine.LinkDevices(project, holders[:min(len(holders), maxLinkedHolders)]...)
+		s.options.Engine.LinkSources(project, holders[:min(len(holders), maxLinkedHolders)]...)
 	}
 }

@@ -46,7 +46,7 @@ func (p *planner) measureStuckTree(context.Context) error {
 		}
 		next, err := p.newCandidate(item)
 		if s.isRunning = err == nil; s.isRunning {
-			p.options.Engine.LinkDevices(key.project, append(p.hosts.listDevices(item.Holdings, placement.State.HasBytes), next.version.Author)...)
+			p.options.Engine.LinkSources(key.project, append(p.hosts.listDevices(item.Holdings, placement.State.HasBytes), next.version.Author)...)
 			p.runInBackground(func(ctx context.Context) func() error { return p.measureTree(ctx, next) })
 		}
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // startHostedProject returns a project that the first keeperCount nodes keep, and that the last one hosts.
@@ -52,5 +53,16 @@ func TestHostsGetClaimsInBatchesUnlessNoKeeperIsInReachOrACommandWaits(t *testin
 		if delay := measureHostDelay(mesh, project, author, host, func() {}); delay > promptDelay {
 			t.Errorf("without another keeper: expected a delay below %s, actual %s", promptDelay, delay)
 		}
+	})
+}
+
+func TestHostFetchesFromAKeeperToWhichItHasALinkAlready(t *testing.T) {
+	simtest.Run(t, 14, func(t *testing.T, mesh *simtest.Mesh) {
+		project, host := startHostedProject(mesh, 13)
+		linkCount := host.LinkCount()
+		host.Engine.LinkKeeper(project)
+		mesh.Advance(5 * time.Second)
+		testutil.RequireEqual(t, true, len(host.Engine.ListLinkedKeepers(project)) > 0)
+		testutil.RequireEqual(t, linkCount, host.LinkCount())
 	})
 }

@@ -137,26 +137,43 @@ func (t *topology) separateHosts(rebuild *groupRebuild, subscribers []claim.Devi
 	return nil, groups
 }
 
-// sortKeepersForHost puts those of this household first, and then those with fast uplinks. Among equals, each host has
-// its own order, which is the same in all projects.
+// The penalties of a keeper as the source of a host. Each outweighs all later ones.
+const (
+	penaltyOtherHousehold = 8
+	penaltySlowUplink     = 4
+	penaltyUnlinked       = 2
+	// A device that is no host may sleep.
+	penaltyNoHost = 1
+)
+
+// sortKeepersForHost sorts by the penalties. Among equals, each host has its own order, which is the same in all projects.
 func (e *Engine) sortKeepersForHost(keepers []claim.DeviceID) []claim.DeviceID {
-	own, ranks := e.options.Transport.GetProfile(e.options.Self), map[claim.DeviceID]int{}
+	own, penalties := e.options.Transport.GetProfile(e.options.Self), make(map[claim.DeviceID]int, len(keepers))
 	for _, device := range keepers {
-		switch profile := e.options.Transport.GetProfile(device); {
-		case own.Household != 0 && profile.Household == own.Household:
-			ranks[device] = 0
-		case profile.UploadRate >= MinFastRate:
-			ranks[device] = 1
-		default:
-			ranks[device] = 2
+		profile := e.options.Transport.GetProfile(device)
+		if own.Household == 0 || profile.Household != own.Household {
+			penalties[device] += penaltyOtherHousehold
+		}
+		if profile.UploadRate < MinFastRate {
+			penalties[device] += penaltySlowUplink
+		}
+		if !e.options.Catalog.GetHosting(device).IsHost() {
+			penalties[device] += penaltyNoHost
 		}
 	}
+	e.mutex.Lock()
+	for _, device := range keepers {
+		if len(e.sessions[device]) == 0 {
+			penalties[device] += penaltyUnlinked
+		}
+	}
+	e.mutex.Unlock()
 	getDistance := func(device claim.DeviceID) uint64 {
 		const oddMultiplier = 0x9e3779b97f4a7c15
 		return (binary.BigEndian.Uint64(device[:]) ^ binary.BigEndian.Uint64(e.options.Self[8:])) * oddMultiplier
 	}
 	slices.SortFunc(keepers, func(a, b claim.DeviceID) int {
-		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(getDistance(a), getDistance(b)))
+		return cmp.Or(cmp.Compare(penalties[a], penalties[b]), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 	return keepers
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // HolderFinder is told of each tree that no neighbor has offered. isUrgent is set if a read waits, or the search has
-// lasted for a while. It calls LinkDevices later, and does not block.
+// lasted for a while. It calls LinkSources later, and does not block.
 type HolderFinder func(project claim.ProjectID, root tree.Root, isUrgent bool)
 
 // SetHolderFinder installs finder.
@@ -29,7 +29,12 @@ func (e *Engine) locateUnkeptTree(id claim.ProjectID, root tree.Root) {
 	}
 }
 
-// LinkDevices makes devices sources of a project's content for about ten seconds, and for as long as they deliver some.
+// LinkSources makes devices sources of a project's content for about ten seconds, and for as long as they deliver some.
+func (e *Engine) LinkSources(id claim.ProjectID, devices ...claim.DeviceID) {
+	e.topology.LinkDevices(id, devices...)
+}
+
+// LinkDevices is LinkSources for links that also carry the project's claims, and so begin with an exchange.
 func (e *Engine) LinkDevices(id claim.ProjectID, devices ...claim.DeviceID) {
 	e.topology.leaseLinks(id, devices...)
 }

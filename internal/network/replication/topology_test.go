@@ -272,7 +272,7 @@ func TestKeeperFindsAHolderThatItHasAskedBefore(t *testing.T) {
 				if isInPool {
 					keeper.Engine.SetHolderFinder(func(_ claim.ProjectID, sought tree.Root, _ bool) {
 						if sought == root {
-							keeper.Engine.LinkDevices(project, holder.ID)
+							keeper.Engine.LinkSources(project, holder.ID)
 						}
 					})
 				} else {
