@@ -62,3 +62,10 @@ lock file takes the [lock](locks.md), and the other folders derive theirs from t
 Avid's format, 255 UTF-16LE code units, is that of the `binlock` project. Premiere's is not published. Neither program could be run.
 
 A first version let `unlock` return before the folder had published the last save, which then became a conflict copy of the next holder's. Both commands now wait for the folder.
+
+## A load during the install
+
+Seed 121 of `locks` lost an edit at a load average of 250, after the checker had been tightened. The history showed a reload about when the next version was due. The folder judged
+whether the replaced file had been read, and then replaced it with several system calls. A load between the two left an older version on record as the loaded one, or none.
+The next save then superseded the editor's own conflict copy, or the incoming version. Two tests that load the file just before the exchange reproduced both.
+That this was the seed's cause is inferred from its timing. The folder now watches the departing file until it is gone.

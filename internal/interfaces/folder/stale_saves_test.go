@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -258,4 +259,37 @@ func TestOnlyARenameOfTheConflictCopyDiscardsTheUnreadVersion(t *testing.T) {
 			testutil.RequireEqual(t, firstReel, b.readFiles()[reelName])
 		})
 	}
+}
+
+// replaceDuringLoad saves content on a, and makes a program on b load the file while the folder installs that.
+func replaceDuringLoad(t *testing.T, a, b *device, expectedLoaded, content string) {
+	t.Helper()
+	var loaded atomic.Pointer[string]
+	b.runBefore("Exchange", reelName, func() {
+		data, _ := os.ReadFile(b.GetPath(reelName)) // The comparison reports a failure.
+		loaded.Store(new(string(data)))
+	})
+	a.WriteFile(reelName, content)
+	syncDevices(a, b)
+	testutil.RequireEqual(t, &expectedLoaded, loaded.Load())
+}
+
+func TestFirstLoadDuringAnInstallIsTheBaseOfTheNextSave(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{reelName: baseReel})
+	replaceDuringLoad(t, a, b, baseReel, firstReel)
+	b.WriteFile(reelName, secondReel)
+	syncDevices(a, b)
+	expectReels(t, a, b, firstReel, secondReel)
+}
+
+func TestReloadDuringAnInstallKeepsTheEditorsEarlierSave(t *testing.T) {
+	a, b := startStaleEditor(t, linux)
+	b.WriteFile(reelName, secondReel)
+	syncDevices(a, b)
+	a.WriteFile(reelName, firstReel+"2")
+	syncDevices(a, b)
+	replaceDuringLoad(t, a, b, firstReel+"2", firstReel+"3")
+	b.WriteFile(reelName, "\x00third edit")
+	syncDevices(a, b)
+	expectReels(t, a, b, firstReel+"3", secondReel, "\x00third edit")
 }

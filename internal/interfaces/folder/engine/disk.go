@@ -317,7 +317,9 @@ func (r *round) runTask(next *task) (err error) {
 	case next.Kind == plan.KindRemove:
 		at := next.getSource()
 		at.IsPurged, next.loaded = r.isSyncedPurged(node), r.findLoaded(next)
-		return leaves.Remove(at, node.Local.StatSignature)
+		loaded, err := r.watchDeparture(next, func() error { return leaves.Remove(at, node.Local.StatSignature) })
+		next.loaded = cmp.Or(loaded, next.loaded)
+		return err
 	case next.Kind == plan.KindCreateDirectory:
 		err = next.destination.CreateDirectory(next.localName)
 	case next.Kind == plan.KindInstall:
@@ -355,7 +357,16 @@ func (r *round) installLeaf(next *task) error {
 	if local := next.Node.Local; local != nil {
 		replaced = &local.StatSignature
 	}
-	return r.options.Leaves.Install(next.getDestination(), next.temporaryName, next.before, replaced)
+	loaded, err := r.watchDeparture(next, func() error {
+		return r.options.Leaves.Install(next.getDestination(), next.temporaryName, next.before, replaced)
+	})
+	if loaded == nil || err != nil {
+		return err
+	}
+	if next.loaded = r.recordArrival(next, loaded); next.loaded != nil && next.readWatch == nil {
+		next.readWatch = next.destination.WatchReads(next.localName, next.localName)
+	}
+	return nil
 }
 
 func (r *round) renameLocal(next *task) error {

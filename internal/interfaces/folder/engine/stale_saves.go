@@ -123,11 +123,35 @@ func (r *round) findLoaded(planned *task) *state.Loaded {
 
 // selectLoaded returns the state.Record.Loaded that results from install. It is safe for concurrent use.
 func (r *round) selectLoaded(install *task) *state.Loaded {
-	loaded, incoming := r.findLoaded(install), install.Node.Remote.Content
+	return r.recordArrival(install, r.findLoaded(install))
+}
+
+// recordArrival returns the state.Record.Loaded of install for a program that has loaded, which may be nil.
+func (r *round) recordArrival(install *task, loaded *state.Loaded) *state.Loaded {
+	incoming := install.Node.Remote.Content
 	if loaded == nil || incoming.IsBundle() || incoming.IsSymlink || plan.HasEqualBytes(loaded.Content, incoming) {
 		return nil
 	}
 	return &state.Loaded{Version: loaded.Version, ArrivalTime: r.now.UnixNano()}
+}
+
+// watchDeparture runs depart, which replaces or removes the file of planned. It returns that file's version if a program
+// has read it by the end of depart, which findLoaded cannot know beforehand. It is safe for concurrent use.
+func (r *round) watchDeparture(planned *task, depart func() error) (*state.Loaded, error) {
+	node := planned.Node
+	if node.Local == nil || node.Synced == nil || node.Local.Kind != localfs.KindFile {
+		return nil, depart()
+	}
+	watch, usage := r.readWatches[node.ID], r.getUsage(planned)
+	if watch == nil && usage == saverule.UsageNone {
+		watch = planned.source.WatchReads(node.Local.LocalName, node.Local.LocalName)
+		defer watch.Close()
+	}
+	err := depart()
+	if usage == saverule.UsageLoaded || (watch != nil && watch.GetUsage() == saverule.UsageLoaded) {
+		return &state.Loaded{Version: node.Synced.Version}, err
+	}
+	return nil, err
 }
 
 // classifySave applies to a task that publishes the content of a recorded file.
