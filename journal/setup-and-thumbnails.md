@@ -29,5 +29,4 @@ Its time on long camera files, and its effect on edits, have not been measured.
 
 ## Left on the page
 
-- It does not manage the mount.
 - A browser in a snap cannot read the file that forwards it to the sign-in link.

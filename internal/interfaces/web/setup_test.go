@@ -94,7 +94,7 @@ func (p *tab) addFolder(remotePath string) (localPath string) {
 	localPath = filepath.Join(p.t.TempDir(), "Harbor")
 	p.activateControls("Projects")
 	p.waitForText("#view", "harbor")
-	p.activateControls("Synced folders", "Sync a folder")
+	p.activateControls("Folders and drive", "Sync a folder")
 	p.waitForText("dialog", "free)")
 	p.setValue("dialog [name=path]", remotePath)
 	p.submitText("dialog [name=local]", localPath)

@@ -10,6 +10,7 @@ import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { state } from '../state.js';
 import { createLocalPicker } from './directory-picker.js';
+import { renderDrive } from './drive.js';
 
 const maxListedProblems = 10;
 const folderStates = { synced: ['success', 'Up to date'], syncing: ['info', 'Syncing'], blocked: ['warning', 'Needs attention'], paused: ['danger', 'Paused'] };
@@ -85,12 +86,13 @@ function renderFolder(folder) {
 
 export function renderFolders() {
   return [
-    renderHeading('Synced folders', 'Folders on this computer that mirror a project in both directions.', createButton('Sync a folder', () => showAddFolderDialog(), { icon: 'plus', class: 'primary' })),
+    renderHeading('Folders and drive', 'A synced folder mirrors a project on this computer, in both directions.', createButton('Sync a folder', () => showAddFolderDialog(), { icon: 'plus', class: 'primary' })),
     createRegion({
       unknownText: 'The folders do not sync while pmesh is not answering.',
       load: async (signal) => (await getJson('/v1/folders', signal)).folders,
       render: (folders) =>
         folders.length > 0 ? html.ul({ class: 'stack' }, folders.map(renderFolder)) : renderEmptyState('directory', 'No synced folders', 'Sync a folder to work on a project with your own programs.'),
     }),
+    renderDrive(),
   ];
 }

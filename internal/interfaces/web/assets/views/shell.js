@@ -16,7 +16,7 @@ import { renderPurgeNotice } from './purges.js';
 
 const sections = [
   { view: 'projects', label: 'Projects', icon: 'projects' },
-  { view: 'folders', label: 'Synced folders', icon: 'directory' },
+  { view: 'folders', label: 'Folders and drive', icon: 'directory' },
   { view: 'search', label: 'Search', icon: 'search' },
   { view: 'log', label: 'Changes', icon: 'restore' },
   { view: 'conflicts', label: 'Conflicts', icon: 'conflict' },
