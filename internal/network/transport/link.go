@@ -134,6 +134,7 @@ func newLink(h *handshake) *Link {
 	l.scheduledPath, l.source = l.describePath(), h.transport.downlink.NewSource(l.MinRoundTrip(), l.sendPause)
 	l.mayBeLocal.Store(l.scheduledPath.MayBeLocal)
 	edits.queue, bulk.queue = h.transport.scheduler.AddLink(l.scheduledPath, edits.startWriter, bulk.startWriter)
+	edits.queue.Start()
 	return l
 }
 

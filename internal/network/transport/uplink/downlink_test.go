@@ -116,6 +116,7 @@ func runSlowStart(t *testing.T, windowRatio int) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 40 * millisecond
 		queue, _ := NewScheduler(noLimiter{}, func(Report) {}).AddLink(Path{IsShared: true, RoundTrip: roundTrip}, func() {}, func() {})
+		queue.Start()
 		source := addRecordingSource(NewDownlink(func(Report) {}))
 		queue.Enqueue(&Message{Data: testData[:5<<20], Priority: Priority{Class: ClassEdit, Size: 5 << 20}})
 		var unsent []Block

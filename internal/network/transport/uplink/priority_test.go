@@ -122,3 +122,15 @@ func TestUnfinishedMessagesStayWithinTheReceiversLimit(t *testing.T) {
 	testutil.RequireIdentical(t, "peak of the unfinished bytes", MaxPartialSize, maxCost)
 	testutil.RequireIdentical(t, "received messages", messageCount, link.messageCount)
 }
+
+// The scheduler may probe any link as soon as it is added, but its owner needs the queue before the first write.
+func TestQueueCallsItsWriterOnlyAfterStart(t *testing.T) {
+	callCount := 0
+	edits, _ := NewScheduler(noLimiter{}, func(Report) {}).AddLink(Path{IsShared: true, RoundTrip: time.Second}, func() { callCount++ }, func() {})
+	defer edits.Close()
+	edits.SendProbe()
+	testutil.RequireIdentical(t, "calls before Start", 0, callCount)
+	edits.Start()
+	edits.SendProbe()
+	testutil.RequireIdentical(t, "calls after Start", 1, callCount)
+}

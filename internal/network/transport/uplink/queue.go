@@ -165,7 +165,7 @@ func (q *Queue) chooseSettings() windowSettings {
 	return settings
 }
 
-// Start lets a queue of ClassBulk release blocks.
+// Start lets the queue release blocks, and so call its startWriter.
 func (q *Queue) Start() {
 	q.scheduler.mutex.Lock()
 	defer q.scheduler.mutex.Unlock()

@@ -82,10 +82,10 @@ func NewScheduler(limiter Limiter, notifyLAN func(Report)) *Scheduler {
 	return s
 }
 
-// AddLink returns the queues of a new link. That of ClassBulk holds its messages until Start. Each startWriter must
+// AddLink returns the queues of a new link. Each releases no block before its Start. Each startWriter must
 // neither block nor call the scheduler.
 func (s *Scheduler) AddLink(path Path, startEditWriter, startBulkWriter func()) (edits, bulk *Queue) {
-	edits = &Queue{scheduler: s, class: ClassEdit, startWriter: startEditWriter, isStarted: true}
+	edits = &Queue{scheduler: s, class: ClassEdit, startWriter: startEditWriter}
 	bulk = &Queue{scheduler: s, class: ClassBulk, startWriter: startBulkWriter}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

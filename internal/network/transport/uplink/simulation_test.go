@@ -189,6 +189,7 @@ func (s *simulation) addLink(from *sender, to *receiver, roundTrip time.Duration
 		return func() { s.deferCallback(from, func() { s.runAfter(0, func() { l.writeBlocks(class) }) }) }
 	}
 	l.queues[ClassEdit], l.queues[ClassBulk] = from.AddLink(Path{IsShared: true, RoundTrip: roundTrip}, createStarter(ClassEdit), createStarter(ClassBulk))
+	l.queues[ClassEdit].Start()
 	l.queues[ClassBulk].Start()
 	return l
 }
