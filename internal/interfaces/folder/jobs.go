@@ -13,6 +13,8 @@ const (
 	maxMediumSize        = 64 << 20
 	maxMediumWorkerCount = 8
 	largeWorkerCount     = 2
+	// batchWorkerCount lets one batch write while another waits for its fsyncs.
+	batchWorkerCount = 2
 )
 
 // jobPool implements engine.JobRunner. Footage has its own workers, so it never delays a smaller file.
@@ -22,8 +24,8 @@ type jobPool struct {
 	isRotational bool
 	workers      sync.WaitGroup
 
-	mutex                     sync.Mutex
-	medium, large, sequential jobQueue
+	mutex                              sync.Mutex
+	medium, large, sequential, batches jobQueue
 }
 
 type jobQueue struct {
@@ -32,7 +34,7 @@ type jobQueue struct {
 }
 
 func newJobPool(workerCount int, isRotational bool, notify func()) *jobPool {
-	pool := &jobPool{notify: notify, isRotational: isRotational, sequential: jobQueue{idleWorkerCount: 1}}
+	pool := &jobPool{notify: notify, isRotational: isRotational, sequential: jobQueue{idleWorkerCount: 1}, batches: jobQueue{idleWorkerCount: batchWorkerCount}}
 	pool.medium.idleWorkerCount, pool.large.idleWorkerCount = min(max(workerCount/2, 1), maxMediumWorkerCount), largeWorkerCount
 	return pool
 }
@@ -49,6 +51,13 @@ func (p *jobPool) Submit(size int64, isUrgent bool, run func()) {
 	if !isUrgent && p.isRotational {
 		queue = &p.sequential
 	}
+	p.pushJob(queue, priority, run)
+}
+
+// SubmitBatch runs batches in order.
+func (p *jobPool) SubmitBatch(run func()) { p.pushJob(&p.batches, 0, run) }
+
+func (p *jobPool) pushJob(queue *jobQueue, priority int, run func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if queue.pending.Push(priority, run); queue.idleWorkerCount > 0 {

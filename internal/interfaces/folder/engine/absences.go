@@ -61,6 +61,10 @@ func (t *absenceTracker) scheduleReview(now time.Time) {
 	t.dueTime = timing.SelectEarliest(now.Add(saverule.AbsenceDelay), t.deadline)
 }
 
+func (t *absenceTracker) needsCompleteScan() bool {
+	return !t.dueTime.IsZero() || t.renumbering.isRequested
+}
+
 func (t *absenceTracker) addNode(node *plan.Node, now time.Time) {
 	if !node.IsAbsenceFinal {
 		t.nodes[node], t.hasNewDirectory = struct{}{}, t.hasNewDirectory || node.IsDirectory

@@ -27,6 +27,8 @@ type diskResult struct {
 	after  localfs.Info
 	// isResultAbsent reports that the entry was gone before after could be read, which then repeats before.
 	isResultAbsent bool
+	// lacksSidecars is the leaf.Location.LacksSidecars of the destination.
+	lacksSidecars bool
 	// isAttempted reports that the visible entry may have changed, whatever err is.
 	isAttempted bool
 	// loaded is the state.Record.Loaded after an install, and readWatch is then that of the staged file. After a
@@ -41,7 +43,9 @@ func (t *task) getSource() leaf.Location {
 }
 
 func (t *task) getDestination() leaf.Location {
-	return t.destination.getLocation(t.localName, t.getLocation().Name, t.Node)
+	at := t.destination.getLocation(t.localName, t.getLocation().Name, t.Node)
+	at.LacksSidecars = t.lacksSidecars
+	return at
 }
 
 // getLocation returns that of the entry which results.
@@ -136,7 +140,11 @@ func (r *round) changeDisk() error {
 	}
 	for _, next := range r.diskTasks {
 		next.intent = r.buildDiskIntent(next)
-		r.state.SetRecord(next.Node.ID, next.intent)
+		if next.Node.Synced == nil && next.destination.info.Inode != 0 {
+			r.state.SetUnidentifiedRecord(next.intent)
+		} else {
+			r.state.SetRecord(next.Node.ID, next.intent)
+		}
 	}
 	installs := interleaveDirectories(r.diskTasks)
 	r.stageLeaves(installs)
@@ -231,30 +239,22 @@ func groupByDirectory(tasks []*task) (groups [][]*task) {
 	return groups
 }
 
-// stagedFilesPerWorker bounds the files that are open while they wait for the fsyncs of their batch.
-const stagedFilesPerWorker = 4
-
+// stageLeaves stages the leaves that no job has.
 func (r *round) stageLeaves(installs []*task) {
-	if r.options.WorkerCount == 1 || len(installs) == 1 {
-		for _, install := range installs {
-			r.stageLeaf(install, nil)
+	var unstaged []*task
+	for _, install := range installs {
+		if w := r.scheduler.works[install.Node]; w.job != nil {
+			install.temporaryName, install.before = w.job.temporaryName, w.job.staged
+		} else {
+			unstaged = append(unstaged, install)
 		}
-		return
 	}
-	for batch := range slices.Chunk(installs, stagedFilesPerWorker*r.options.WorkerCount) {
-		localfs.RunBatch(len(batch), r.options.WorkerCount, func(index int, waitForBatch func()) { r.stageLeaf(batch[index], waitForBatch) })
-	}
-}
-
-// stageLeaf is safe for concurrent use.
-func (r *round) stageLeaf(install *task, waitForBatch func()) {
-	if w := r.scheduler.works[install.Node]; w.job != nil {
-		install.temporaryName, install.before = w.job.temporaryName, w.job.staged
-		return
-	}
-	at := install.getDestination()
-	install.temporaryName, at.WaitForBatch = localfs.NewTemporaryName(), waitForBatch
-	install.before, install.err = r.options.Leaves.Stage(r.ctx, at, install.temporaryName, install.Node.Remote.Content, r.options.Project.OpenTree)
+	r.runStagingBatches(len(unstaged), func(index int, waitForBatch func()) {
+		install := unstaged[index]
+		at := install.getDestination()
+		install.temporaryName, at.WaitForBatch = localfs.NewTemporaryName(), waitForBatch
+		install.before, install.err = r.options.Leaves.Stage(r.ctx, at, install.temporaryName, install.Node.Remote.Content, r.options.Project.OpenTree)
+	})
 }
 
 // runTasks changes no directory that a program has moved, and records no change in one that it moves
@@ -263,8 +263,11 @@ func (r *round) runTasks(tasks []*task) {
 	r.failDisplaced(tasks)
 	groups := groupByDirectory(tasks)
 	_ = r.runInParallel(len(groups), func(index int) error {
-		for _, next := range groups[index] {
-			if next.err == nil {
+		group := groups[index]
+		addsSidecar := slices.ContainsFunc(group, func(next *task) bool { return isSidecarName(next.localName) })
+		lacksSidecars := !addsSidecar && group[0].destination != nil && group[0].destination.lacksSidecarNames(len(group))
+		for _, next := range group {
+			if next.lacksSidecars = lacksSidecars; next.err == nil {
 				next.err = r.runTask(next)
 				next.isAttempted = next.isAttempted || (!isRace(next.err) && !errors.Is(next.err, localfs.ErrInUse) && !next.isRefused())
 			}

@@ -75,9 +75,9 @@ type Options struct {
 	ClaimTimeout time.Duration
 	// WorkerCount bounds the goroutines, open directories and open files of a step, up to a small factor. With 1, a step starts no goroutine.
 	WorkerCount int
-	// MaxQueuedCount is the number of queued nodes from which on large remote changes wait unobserved.
+	// MaxQueuedCount is the number of queued nodes from which on large changes wait unobserved.
 	MaxQueuedCount int
-	// MaxInlineSize is the size of the largest leaf that a step reads or writes itself, and not in a job.
+	// MaxInlineSize is the size of the largest leaf that a step reads or writes itself, or during an import in a batch of jobs.
 	MaxInlineSize int64
 	// AcceptsUnmarkedRoot fills a root directory that is not known to be this folder.
 	AcceptsUnmarkedRoot bool
@@ -196,7 +196,8 @@ func (e *Engine) Step() (next time.Time, err error) {
 }
 
 func (e *Engine) hasWork() bool {
-	return !e.scanner.isComplete() || e.scanner.needsRootCheck || e.scheduler.hasQueuedNodes() || e.decision != DecisionNone || e.absences.isDue(e.now) ||
+	canObserve := e.scanner.hasEvents() || len(e.scanner.stack) > 0 || (len(e.scanner.deferred) > 0 && !e.mayDeferListings())
+	return canObserve || e.scanner.needsRootCheck || e.scheduler.hasQueuedNodes() || e.decision != DecisionNone || e.absences.isDue(e.now) ||
 		(!e.backlog.isEmpty() && e.hasQueueRoom())
 }
 
@@ -271,7 +272,7 @@ func (e *Engine) finishStep() error {
 
 // isStable reports whether every known change has been observed and planned.
 func (e *Engine) isStable() bool {
-	return e.scanner.isComplete() && e.backlog.isEmpty() && !e.scheduler.hasQueuedNodes() && e.absences.dueTime.IsZero()
+	return e.scanner.isComplete() && e.backlog.isEmpty() && e.countBulkWork() == 0 && e.absences.dueTime.IsZero()
 }
 
 func (e *Engine) releaseNode(node *plan.Node) {

@@ -39,13 +39,16 @@ type jobKey struct {
 	value     claim.Content
 }
 
-// job reads or stages one large leaf while steps go on. It changes no tree and no visible file.
+func (k jobKey) getSize() int64 { return max(k.signature.Size, k.value.Root.Size) }
+
+// job reads or stages one leaf while steps go on. It changes no tree and no visible file.
 type job struct {
 	node   *plan.Node
 	key    jobKey
 	cancel context.CancelFunc
 	// temporaryName is where a write stages the leaf.
 	temporaryName string
+	isBatched     bool
 	// isFinished is set once the engine has taken the job from the finished list, and may read the fields below.
 	isFinished bool
 	content    claim.Content
@@ -60,6 +63,8 @@ type job struct {
 type jobTable struct {
 	// isOwnedName has the temporary names that a listing must not clean up.
 	isOwnedName map[string]bool
+	// batchedCount is the number of batched jobs that the engine has not taken from finished.
+	batchedCount int
 
 	mutex    sync.Mutex
 	finished []*job
@@ -72,34 +77,57 @@ func (t *jobTable) takeFinished() (finished []*job) {
 	return finished
 }
 
-// startJob calls transfer on another goroutine, with its own handle of parent.
-func (e *Engine) startJob(node, parent *plan.Node, key jobKey, transfer func(context.Context, *job, *directory) error) {
+func (t *jobTable) addFinished(finished *job) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.finished = append(t.finished, finished)
+}
+
+// createJob replaces the job of node. The context ends when the job is discarded.
+func (e *Engine) createJob(node *plan.Node, key jobKey) (*job, context.Context) {
 	e.discardJob(node)
 	ctx, cancel := context.WithCancel(e.ctx)
-	started, w := &job{node: node, key: key, cancel: cancel, temporaryName: localfs.NewTemporaryName()}, e.scheduler.openWork(node)
-	w.job, e.jobs.isOwnedName[started.temporaryName] = started, true
+	created := &job{node: node, key: key, cancel: cancel}
+	if key.parent != nil {
+		created.temporaryName = localfs.NewTemporaryName()
+		e.jobs.isOwnedName[created.temporaryName] = true
+	}
+	e.scheduler.openWork(node).job = created
+	return created, ctx
+}
+
+// startJob calls transfer on another goroutine, with its own handle of parent.
+func (e *Engine) startJob(node, parent *plan.Node, key jobKey, transfer func(context.Context, *job, *directory) error) {
+	started, ctx := e.createJob(node, key)
 	steps, rootInfo := listSteps(parent), e.root.info
-	e.options.Jobs.Submit(max(key.signature.Size, key.value.Root.Size), w.priority == priorityUrgent, func() {
+	e.options.Jobs.Submit(key.getSize(), e.scheduler.isUrgent(node), func() {
 		if startTime := e.options.Now(); ctx.Err() == nil {
 			started.err = e.runInDirectory(rootInfo, steps, func(opened *directory) error { return transfer(ctx, started, opened) })
 			started.elapsed = e.options.Now().Sub(startTime)
 		}
-		e.jobs.mutex.Lock()
-		defer e.jobs.mutex.Unlock()
-		e.jobs.finished = append(e.jobs.finished, started)
+		e.jobs.addFinished(started)
 	})
 }
 
-// runInDirectory is safe for concurrent use.
-func (e *Engine) runInDirectory(rootInfo localfs.Info, steps []pathStep, run func(*directory) error) (err error) {
-	root := &directory{isRoot: true}
+// reopenRoot returns another handle of the root that expected describes. It is safe for concurrent use.
+func (e *Engine) reopenRoot(expected localfs.Info) (root *directory, err error) {
+	root = &directory{isRoot: true}
 	if root.Directory, err = e.options.OpenRoot(); err != nil {
+		return nil, err
+	}
+	if root.info, err = root.Stat("."); err != nil || root.info.FileID != expected.FileID || root.info.Device != expected.Device {
+		return nil, errors.Join(err, localfs.ErrChanged, root.Directory.Close())
+	}
+	return root, nil
+}
+
+// runInDirectory is safe for concurrent use.
+func (e *Engine) runInDirectory(rootInfo localfs.Info, steps []pathStep, run func(*directory) error) error {
+	root, err := e.reopenRoot(rootInfo)
+	if err != nil {
 		return err
 	}
 	defer root.Directory.Close()
-	if root.info, err = root.Stat("."); err != nil || root.info.FileID != rootInfo.FileID || root.info.Device != rootInfo.Device {
-		return errors.Join(err, localfs.ErrChanged)
-	}
 	opened, _, err := openSteps(root, steps)
 	if err != nil {
 		return err
@@ -173,6 +201,9 @@ func (e *Engine) startWrite(node *plan.Node, key jobKey) {
 func (e *Engine) collectJobs() {
 	for _, finished := range e.jobs.takeFinished() {
 		node := finished.node
+		if finished.isBatched {
+			e.jobs.batchedCount--
+		}
 		w := e.scheduler.works[node]
 		switch finished.isFinished = true; {
 		case w == nil || w.job != finished:

@@ -26,7 +26,7 @@ type localObserver struct {
 	realNames map[string]string
 	// verifiesTwins makes the files be read whose stat signature could be another file's.
 	verifiesTwins bool
-	// lacksSidecars reports that the scan which is being observed has listed no name of a sidecar file.
+	// lacksSidecars reports that a listing has just shown no name of a sidecar file.
 	lacksSidecars bool
 }
 
@@ -80,7 +80,7 @@ func (e *Engine) observeNames(parent *plan.Node, hints map[string]hint) {
 		parent.KeptName = ""
 		e.scheduler.notifyChange(parent)
 	}
-	observer := localObserver{Engine: e, parent: opened}
+	observer := localObserver{Engine: e, parent: opened, lacksSidecars: opened.lacksSidecarNames(len(hints))}
 	for _, localName := range sortLocalNames(slices.Sorted(maps.Keys(hints))) {
 		if mayCompletePeerDirectory(localName) && hints[localName] >= hintEvent {
 			e.scanner.invalidateDirectory(parent, false)

@@ -83,10 +83,12 @@ type Watcher interface {
 	Err() error
 }
 
-// JobRunner runs the transfers of large leaves while steps go on.
+// JobRunner runs the transfers of leaves while steps go on.
 type JobRunner interface {
 	// Submit queues run, which transfers size bytes. The engine needs a step after it has returned.
 	Submit(size int64, isUrgent bool, run func())
+	// SubmitBatch is Submit for many small files, which run transfers on many goroutines.
+	SubmitBatch(run func())
 }
 
 // Binding is the directory of the project that a folder shows.

@@ -284,6 +284,7 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 	}
 	if p.Kind == plan.KindPublishEntry && !node.IsDirectory && node.Synced == nil {
 		r.absences.noteAddition(node, r.countFiles(entry.Content), r.now)
+		r.scanner.noteAddedFile(entry.Permanode, entry.Claim)
 	} else if p.Kind == plan.KindPublishMove {
 		r.absences.noteMove(node, r.now)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -16,6 +17,8 @@ const backlogBatchSize = 256
 type remoteBacklog struct {
 	// permanodes are those of large claims. They are like events that have not been delivered.
 	permanodes []blob.Ref
+	// isQueued is the set of permanodes. One observation covers all events that precede it.
+	isQueued map[blob.Ref]bool
 	// directories have plan.Facts.HasDeferredChildren, or had it. The last is observed first.
 	directories []*plan.Node
 	// arrivalTime is when the backlog last got a claim, and isDraining is set while it is being observed.
@@ -25,17 +28,41 @@ type remoteBacklog struct {
 
 func (b *remoteBacklog) isEmpty() bool { return len(b.permanodes)+len(b.directories) == 0 }
 
+func (b *remoteBacklog) addPermanode(permanode blob.Ref) {
+	if b.isQueued == nil {
+		b.isQueued = map[blob.Ref]bool{}
+	}
+	if !b.isQueued[permanode] {
+		b.isQueued[permanode], b.permanodes = true, append(b.permanodes, permanode)
+	}
+}
+
+func (b *remoteBacklog) takePermanodes(maxCount int) []blob.Ref {
+	taken := b.permanodes[:min(len(b.permanodes), maxCount)]
+	b.permanodes = b.permanodes[len(taken):]
+	for _, permanode := range taken {
+		delete(b.isQueued, permanode)
+	}
+	return taken
+}
+
 // hasQueueRoom counts the nodes that will be planned without any further change.
 func (e *Engine) hasQueueRoom() bool {
-	count := e.scheduler.queuedCount + len(e.scheduler.conditions[plan.ConditionScanComplete]) + e.countGuardedRemovals()
+	count := e.countBulkWork() + len(e.scheduler.conditions[plan.ConditionScanComplete]) + e.countGuardedRemovals()
 	return count < e.options.MaxQueuedCount
 }
 
-func (e *Engine) addToBacklog(permanodes []blob.Ref) {
+// addToBacklog takes the event of a large claim.
+func (e *Engine) addToBacklog(applied event.Event) {
 	if !e.backlog.isEmpty() && e.now.Before(e.removals.endTime) {
 		e.removals.endTime = e.now.Add(e.options.ClaimTimeout) // The claim may continue that delete.
 	}
-	e.backlog.permanodes, e.backlog.arrivalTime = append(e.backlog.permanodes, permanodes...), e.now
+	e.backlog.arrivalTime = e.now
+	for _, permanode := range applied.Permanodes {
+		if addedClaim, isAdded := e.scanner.addedFiles[permanode]; !isAdded || addedClaim != applied.Claim {
+			e.backlog.addPermanode(permanode)
+		}
+	}
 }
 
 // addCompleted takes the files whose content has arrived. Only those that wait for it pass the backlog.
@@ -44,7 +71,7 @@ func (e *Engine) addCompleted(permanodes []blob.Ref) {
 		if e.backlog.isEmpty() || slices.ContainsFunc(e.trees.FindByPermanode(permanode), e.scheduler.isPending) {
 			e.scanner.completedPermanodes = append(e.scanner.completedPermanodes, permanode)
 		} else {
-			e.backlog.permanodes = append(e.backlog.permanodes, permanode)
+			e.backlog.addPermanode(permanode)
 		}
 	}
 }
@@ -89,9 +116,8 @@ func (e *Engine) drainBacklog() error {
 			}
 			continue
 		}
-		batchSize := min(len(b.permanodes), backlogBatchSize, e.options.MaxQueuedCount)
-		e.scanner.permanodes = append(e.scanner.permanodes, b.permanodes[:batchSize]...)
-		b.permanodes, count = b.permanodes[batchSize:], count+batchSize
+		batch := b.takePermanodes(min(backlogBatchSize, e.options.MaxQueuedCount))
+		e.scanner.permanodes, count = append(e.scanner.permanodes, batch...), count+len(batch)
 	}
 	if b.isDraining = false; b.isEmpty() {
 		*b = remoteBacklog{}

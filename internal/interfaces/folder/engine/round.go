@@ -53,7 +53,6 @@ type task struct {
 	source, destination *directory
 	// localName is the name in destination.
 	localName string
-	content   claim.Content
 	err       error
 	diskResult
 }
@@ -73,6 +72,9 @@ type round struct {
 	// abandoned has the failed installs whose staged leaves are to be removed.
 	abandoned   []*task
 	conversions conversions
+	// isBatching makes new small files jobs, which readBatch and writeBatch collect.
+	isBatching            bool
+	readBatch, writeBatch jobBatch
 
 	reads, records, diskTasks, publications []*task
 	operationCount                          int
@@ -131,6 +133,7 @@ func (r *round) finishChanges() error {
 func (r *round) planPriority(priority priority) {
 	// The project may be ahead of its events. An edit or a move must be planned from where its entry is now.
 	var nodes []*plan.Node
+	r.isBatching = priority == priorityBulk && r.countBulkWork() > r.options.MaxQueuedCount/batchingDivisor
 	for limit := r.limiter.getLimit(r.now); len(nodes) < limit; {
 		node := r.scheduler.takeNode(priority)
 		if node == nil {
@@ -153,6 +156,8 @@ func (r *round) planPriority(priority priority) {
 		}
 		r.planNode(node)
 	}
+	r.submitBatches()
+	r.isBatching = false
 }
 
 // minRoundDirectories is added to the worker count to bound the open directories of a round.
@@ -201,18 +206,24 @@ func (r *round) awaitJob(operation plan.Operation) bool {
 	case plan.KindInstall:
 		key.parent, key.value, activity = node.GetLocation().Parent, node.Remote.Content, "being written to the disk"
 	}
-	if max(key.signature.Size, key.value.Root.Size) <= r.options.MaxInlineSize {
+	running, isSmall := r.scheduler.openWork(node).job, key.getSize() <= r.options.MaxInlineSize
+	isStarted := running != nil && running.key == key
+	switch {
+	case isStarted && running.isFinished:
+		return false
+	case isSmall && (!isBatchable(operation) || r.scheduler.isUrgent(node) || (!isStarted && !r.isBatching)):
 		r.discardJob(node)
 		return false
-	}
-	switch running := r.scheduler.openWork(node).job; {
-	case running != nil && running.key == key && running.isFinished:
-		return false
-	case running != nil && running.key == key:
+	case isStarted:
+	case isSmall:
+		r.addBatchedJob(node, key)
 	case operation.Kind == plan.KindRead:
 		r.startRead(operation)
 	default:
 		r.startWrite(node, key)
+	}
+	if isSmall {
+		activity = "" // The files of an import are not reported one by one.
 	}
 	r.scheduler.setWait(node, &plan.Wait{Cause: plan.CauseBusy, Reason: activity})
 	return true
@@ -348,30 +359,20 @@ func (r *round) readLeaves() error {
 	if r.reads = nil; len(reads) == 0 {
 		return nil
 	}
-	shared := r.options.Project.NewWriter()
-	_ = r.runInParallel(len(reads), func(index int) error {
-		if read, local := reads[index], reads[index].Node.Local; read.err == nil {
-			options := leaf.ReadOptions{Expected: local.StatSignature, AllowsWriter: read.AllowsWriter}
-			read.content, read.err = r.options.Leaves.Read(r.ctx, read.source.getLocation(local.LocalName, local.Name, read.Node), options, shared)
+	results := r.storeLeaves(len(reads), func(index int, writer leaf.Writer) (claim.Content, error) {
+		read, local := reads[index], reads[index].Node.Local
+		if read.err != nil {
+			return claim.Content{}, read.err
 		}
-		return nil
+		options := leaf.ReadOptions{Expected: local.StatSignature, AllowsWriter: read.AllowsWriter}
+		return r.options.Leaves.Read(r.ctx, read.source.getLocation(local.LocalName, local.Name, read.Node), options, writer)
 	})
-	flushErr := shared.Flush(r.ctx)
-	// Each node gets its own pin, so that one which waits does not prevent the erasure of the others' content.
-	pins := make([]*pin, len(reads))
 	for index, read := range reads {
-		if read.err = cmp.Or(read.err, flushErr); read.err == nil {
-			pins[index] = newPin(r.options.Project.NewWriter())
-			pins[index].writer.PinTree(read.content.Root)
-		}
-	}
-	shared.Close()
-	for index, read := range reads {
-		if r.reportFailure(read) {
+		if read.err = results[index].err; r.reportFailure(read) {
 			continue
 		}
-		r.finishRead(read.Node, read.content, pins[index])
-		pins[index].release()
+		r.finishRead(read.Node, results[index].content, results[index].pin)
+		results[index].pin.release()
 		for _, slot := range read.Node.ListSlots() {
 			delete(r.owners, slot)
 		}

@@ -50,11 +50,16 @@ type scanner struct {
 	remoteLocations []plan.Location
 	// urgentPermanodes are those of small claims, and completedPermanodes those whose content has arrived.
 	permanodes, urgentPermanodes, completedPermanodes []blob.Ref
+	// addedFiles maps each new file that the last round has published to its claim. Its location is in remoteLocations,
+	// so the event of that claim adds nothing.
+	addedFiles map[blob.Ref]blob.Ref
 	// displaced has the nodes that have left their remote location and have not been looked up.
 	displaced []*plan.Node
 	// stack has the directories to list, and isRecursive an entry for each. Last in, first out makes a scan depth-first.
 	stack       []*plan.Node
 	isRecursive map[*plan.Node]bool
+	// deferred continues the stack with new directories that wait for room in the queue, so that memory does not grow with an import.
+	deferred []*plan.Node
 
 	// isStarting holds until the first scan has ended, and again while a directory that it could not list is scanned.
 	// lastSessionTime is that of the last commit before the first scan, or zero.
@@ -81,7 +86,7 @@ func newScanner() scanner {
 }
 
 func (s *scanner) isComplete() bool {
-	return !s.hasEvents() && len(s.stack) == 0
+	return !s.hasEvents() && len(s.stack)+len(s.deferred) == 0
 }
 
 func (s *scanner) hasEvents() bool {
@@ -97,6 +102,13 @@ func (s *scanner) markLocal(parent *plan.Node, localName string, added hint) {
 
 func (s *scanner) markRemote(location plan.Location) {
 	s.remoteLocations = append(s.remoteLocations, location)
+}
+
+func (s *scanner) noteAddedFile(permanode, claimRef blob.Ref) {
+	if s.addedFiles == nil {
+		s.addedFiles = map[blob.Ref]blob.Ref{}
+	}
+	s.addedFiles[permanode] = claimRef
 }
 
 // markDirectory schedules a listing of both sides.
@@ -186,11 +198,12 @@ func (e *Engine) collectEvents() {
 		case change.Type == event.Applied && len(change.Permanodes) <= min(maxUrgentCount, e.options.MaxQueuedCount):
 			s.urgentPermanodes = append(s.urgentPermanodes, change.Permanodes...)
 		case change.Type == event.Applied:
-			e.addToBacklog(change.Permanodes)
+			e.addToBacklog(change)
 		default:
 			s.permanodes = append(s.permanodes, change.Permanodes...)
 		}
 	}
+	e.scanner.addedFiles = nil
 	isScanDue := e.scanner.startTime.IsZero() && !e.now.Before(e.getNextScanTime())
 	if !e.now.Before(e.scanner.nextRootCheckTime) {
 		e.scanner.nextRootCheckTime, e.scanner.needsRootCheck = e.now.Add(rootCheckInterval), true
@@ -222,10 +235,12 @@ func (e *Engine) parseLabel(label string) (directory *plan.Node, owner string) {
 func (e *Engine) observeChanges() error {
 	s := &e.scanner
 	e.observeEvents()
-	for entryCount := 0; len(s.stack) > 0 && entryCount < maxStepEntries; e.observeEvents() {
-		directory := s.stack[len(s.stack)-1]
+	for entryCount := 0; entryCount < maxStepEntries; e.observeEvents() {
+		directory := e.takeMarkedDirectory()
+		if directory == nil {
+			break
+		}
 		isRecursive := s.isRecursive[directory]
-		s.stack = s.stack[:len(s.stack)-1]
 		delete(s.isRecursive, directory)
 		count, err := e.scanDirectory(directory, isRecursive)
 		if entryCount += count + 1; err != nil {
@@ -236,6 +251,35 @@ func (e *Engine) observeChanges() error {
 		e.finishScan()
 	}
 	return nil
+}
+
+// mayDeferListings reports whether the queue is full, and nothing waits for the end of the scan.
+func (e *Engine) mayDeferListings() bool {
+	isScanAwaited := e.scanner.isStarting || e.scheduler.isAwaited(plan.ConditionScanComplete) || e.absences.needsCompleteScan()
+	return !isScanAwaited && e.countBulkWork() >= e.options.MaxQueuedCount
+}
+
+// takeMarkedDirectory returns the directory to list next, or nil.
+func (e *Engine) takeMarkedDirectory() *plan.Node {
+	s := &e.scanner
+	mayDefer := e.mayDeferListings()
+	for len(s.stack) > 0 {
+		directory := popNode(&s.stack)
+		if !mayDefer || directory.IsRoot() || directory.Synced != nil || e.scheduler.isUrgent(directory) {
+			return directory
+		}
+		s.deferred = append(s.deferred, directory)
+	}
+	if mayDefer || len(s.deferred) == 0 {
+		return nil
+	}
+	return popNode(&s.deferred)
+}
+
+func popNode(stack *[]*plan.Node) *plan.Node {
+	last := (*stack)[len(*stack)-1]
+	*stack = (*stack)[:len(*stack)-1]
+	return last
 }
 
 // observeEvents observes the marked names, and those that this marks in turn.

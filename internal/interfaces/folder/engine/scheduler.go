@@ -94,6 +94,11 @@ func (s *scheduler) isPending(node *plan.Node) bool {
 	return w != nil && (w.isQueued || w.wait != nil)
 }
 
+func (s *scheduler) isUrgent(node *plan.Node) bool {
+	w := s.works[node]
+	return w != nil && w.priority == priorityUrgent
+}
+
 func (s *scheduler) hasQueuedNodes() bool { return s.queuedCount > 0 }
 
 // enqueueNode makes a round plan node.

@@ -53,7 +53,7 @@ func (e *Engine) markStoredSidecars(parent *plan.Node, entry *namespace.Entry) {
 
 // markFormerSidecars schedules the files that counted as sidecar files while local, which may be an encrypted database, was absent or empty.
 func (o *localObserver) markFormerSidecars(local *plan.Local) {
-	if o.options.Units == nil || local.Kind != localfs.KindFile || !sqlitefile.IsDatabaseSize(local.Size) {
+	if o.options.Units == nil || o.lacksSidecars || local.Kind != localfs.KindFile || !sqlitefile.IsDatabaseSize(local.Size) {
 		return
 	}
 	for _, suffix := range sqlitefile.ListSuffixes() {
@@ -85,6 +85,18 @@ func (e *Engine) mayHaveStoredSidecar(projectPath string, value claim.Content) b
 func isSidecarName(name string) bool {
 	_, hasSuffix := sqlitefile.CutSuffix(name)
 	return hasSuffix
+}
+
+// lacksSidecarNames reports whether a listing shows no name of a sidecar file. That saves several lookups for each of
+// nameCount names, so it lists only a directory that is small in comparison. A later sidecar file raises its own event.
+func (d *directory) lacksSidecarNames(nameCount int) bool {
+	// The size of a directory is 20 to 50 bytes for each entry, and zero where the system does not report it.
+	const minNameCount, maxBytesPerName = 16, 1024
+	if nameCount < minNameCount || d.info.Size == 0 || d.info.Size > int64(nameCount)*maxBytesPerName {
+		return false
+	}
+	names, err := d.ListNames()
+	return err == nil && !slices.ContainsFunc(names, isSidecarName)
 }
 
 // deleteStoredSidecars deletes the sidecar files beside each database that publications have replaced or

@@ -65,6 +65,8 @@ func (d *device) getTime() time.Time { return time.Unix(0, d.disk.getTime()) }
 
 func (d *device) Submit(_ int64, _ bool, run func()) { d.jobs = append(d.jobs, run) }
 
+func (d *device) SubmitBatch(run func()) { d.jobs = append(d.jobs, run) }
+
 func (d *device) openState() *state.Store {
 	records, err := state.Open(d.statePath, state.Options{SkipsSync: true})
 	testutil.RequireNoError(d.t, err)

@@ -140,6 +140,12 @@ type Options struct {
 	SkipsSync bool
 }
 
+type recordChange struct {
+	// record is nil for a deletion.
+	record         *Record
+	isUnidentified bool
+}
+
 // Store is the state of one folder, for one goroutine. After an error every query reports absence and
 // every commit fails, so a caller checks Err before it acts on results.
 type Store struct {
@@ -149,8 +155,7 @@ type Store struct {
 	database    *bbolt.DB
 	// snapshot is the read transaction that the queries between two commits share, or nil before the first.
 	snapshot *transaction
-	// changes has nil for a deleted record.
-	changes map[ID]*Record
+	changes  map[ID]recordChange
 	// hasIntents reports that the last commit has saved intents or installs. installs are for the next one.
 	hasIntents bool
 	installs   []Install
@@ -172,7 +177,7 @@ func Open(path string, options Options) (*Store, error) {
 }
 
 func openFile(path string, options Options) (*Store, error) {
-	s := &Store{changes: map[ID]*Record{}}
+	s := &Store{changes: map[ID]recordChange{}}
 	err := catchDamage(func() (err error) {
 		s.database, err = openDatabase(path, options)
 		return err
@@ -261,7 +266,13 @@ func (s *Store) NewID() ID {
 }
 
 // SetRecord replaces the record of id, or deletes it if record is nil. The caller does not modify record afterwards.
-func (s *Store) SetRecord(id ID, record *Record) { s.changes[id] = record }
+func (s *Store) SetRecord(id ID, record *Record) { s.changes[id] = recordChange{record: record} }
+
+// SetUnidentifiedRecord is SetRecord for an entry that is about to be created on a disk with inode numbers. FindByIdentity
+// does not find it, which saves two writes of random index pages.
+func (s *Store) SetUnidentifiedRecord(record *Record) {
+	s.changes[record.ID] = recordChange{record: record, isUnidentified: true}
+}
 
 // AddInstall makes the next Commit save install. The one after that removes it.
 func (s *Store) AddInstall(install Install) { s.installs = append(s.installs, install) }
@@ -294,7 +305,7 @@ func (s *Store) Commit(intents ...Intent) error {
 		})
 	}
 	s.published = publishedChanges{}
-	s.changes, s.savedHeader, s.hasIntents, s.installs = map[ID]*Record{}, s.Header, len(intents)+len(s.installs) > 0, nil
+	s.changes, s.savedHeader, s.hasIntents, s.installs = map[ID]recordChange{}, s.Header, len(intents)+len(s.installs) > 0, nil
 	return s.err
 }
 
@@ -306,7 +317,7 @@ func (s *Store) applyChanges(tx *bbolt.Tx, intents []Intent) error {
 	}
 	t := openBuckets(tx)
 	for _, id := range slices.Sorted(maps.Keys(s.changes)) {
-		if s.changes[id] == nil {
+		if s.changes[id].record == nil {
 			if previous, err := t.getRecord(id); err == nil && previous != nil {
 				s.deleted.addRecord(previous)
 			}

@@ -73,8 +73,8 @@ func (t transaction) getRecord(id ID) (*Record, error) {
 	return nil, nil
 }
 
-// setRecord deletes the record of id if record is nil.
-func (t transaction) setRecord(id ID, record *Record) error {
+func (t transaction) setRecord(id ID, change recordChange) error {
+	record := change.record
 	previous, err := t.getRecord(id)
 	var key, previousKey []byte
 	var indexKeys, previousIndexKeys [][]byte
@@ -89,6 +89,9 @@ func (t transaction) setRecord(id ID, record *Record) error {
 		err = cmp.Or(err, t.index.Delete(removed))
 	}
 	for _, added := range subtractKeys(indexKeys, previousIndexKeys) {
+		if added[0] == indexIdentity && change.isUnidentified {
+			continue
+		}
 		if err = cmp.Or(err, t.index.Put(added, nil)); added[0] == indexIdentity {
 			err = cmp.Or(err, t.markTwins(record.StatSignature))
 		}

@@ -202,7 +202,7 @@ func releaseDatabase(directory localfs.Directory, name string, expected localfs.
 
 // removeOrphanedSidecars prepares the free name destination for the file at source, which signature describes.
 func removeOrphanedSidecars(source, destination leaf.Location, signature localfs.StatSignature) error {
-	if !sqlitefile.IsDatabaseOrEmpty(databaseDirectory{source.Parent}, source.Name, signature.Size) {
+	if destination.LacksSidecars || !sqlitefile.IsDatabaseOrEmpty(databaseDirectory{source.Parent}, source.Name, signature.Size) {
 		return nil
 	}
 	if _, err := destination.Parent.Stat(destination.Name); !errors.Is(err, fs.ErrNotExist) {
