@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// debounceDelay lets the events of one save share a step, and bounds the rate of steps.
+	// debounceDelay lets the local events of one save share a step, and bounds the rate of steps.
 	debounceDelay = 5 * time.Millisecond
 	// maxInlineSize is the size of the largest file that a step reads or writes itself.
 	maxInlineSize = 1 << 20
@@ -217,13 +217,15 @@ func (s *session) waitForWork(ctx context.Context, deadline time.Time) error {
 	if delay <= 0 {
 		return ctx.Err()
 	}
+	stepEndTime := time.Now()
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-time.After(delay):
 	case <-s.project.subscription.Ready():
 	case <-s.wake:
+		time.Sleep(debounceDelay)
 	}
-	time.Sleep(debounceDelay)
+	time.Sleep(time.Until(stepEndTime.Add(debounceDelay)))
 	return nil
 }

@@ -26,6 +26,19 @@ func TestOnlyRegularFilesAreSidecars(t *testing.T) {
 	expectFiles(foldertest.MergeSnapshots(files, added), a, b)
 }
 
+func TestDatabaseAmongManyNewFilesHasItsLog(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"frames/0": "first"})
+	for index := range 300 {
+		a.WriteFile(fmt.Sprint("frames/", index+1), fmt.Sprintf("%512d", index))
+		if index == 150 {
+			sqlitetest.CreateLoggedDatabase(t, a.GetPath("frames/takes.db"))
+		}
+	}
+	syncDevices(a, b)
+	testutil.RequireEqual(t, 302, len(b.readFiles()))
+	testutil.RequireEqual(t, []string{"ok 0 log"}, b.readDatabases("frames/takes.db"))
+}
+
 func TestSyncedFileStaysOrdinaryBesideAnEmptyFile(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{"trip-journal": ""})
 	a.WriteFile("trip", "")

@@ -7,6 +7,8 @@ import "time"
 const (
 	// MinDelay lets a save in several steps finish, such as a rename to a backup and the next write of the name.
 	MinDelay = 50 * time.Millisecond
+	// EditDelay applies in place of MinDelay to the save that IsIsolatedEdit describes.
+	EditDelay = 15 * time.Millisecond
 	// MediumDelay applies to an empty file, which is often about to be written.
 	MediumDelay = 250 * time.Millisecond
 	// LargeDelay applies to a file above MaxMediumSize.
@@ -18,6 +20,7 @@ const (
 
 	// MaxMediumSize is the size of the largest file that is published without LargeDelay.
 	MaxMediumSize = 16 << 20
+	maxEditSize   = 1 << 20
 	maxSmallSize  = 64 << 10
 )
 
@@ -31,6 +34,13 @@ func GetSaveDelay(size int64, detectsWriters bool) time.Duration {
 		return MediumDelay
 	}
 	return MinDelay
+}
+
+// IsIsolatedEdit reports whether one change of a closed file, publishedAge after its last published one, is probably a whole
+// save. A rewrite in several steps starts with a shorter file, and a series of appends changes it again and again.
+func IsIsolatedEdit(size, publishedSize int64, publishedAge time.Duration) bool {
+	const maxLossDivisor = 8
+	return size > 0 && size >= publishedSize-publishedSize/maxLossDivisor && size <= maxEditSize && publishedAge >= 2*MinDelay
 }
 
 // IsOpenFileComplete reports whether a file that is open for writing, and has been unchanged for age, is published.

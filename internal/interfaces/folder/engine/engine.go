@@ -292,7 +292,7 @@ func (e *Engine) setSynced(node *plan.Node, record *state.Record) {
 	}
 	e.trees.SetSynced(node, record)
 	e.readWatches.followRecord(node)
-	node.GrowthTime = time.Time{}
+	node.GrowthTime, node.IsRewritten = time.Time{}, false
 	if node.IsMissing() {
 		e.absences.addNode(node, e.now)
 	} else {

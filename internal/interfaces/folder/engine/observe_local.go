@@ -296,6 +296,9 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 	if w := o.scheduler.works[node]; last == nil && w != nil {
 		last = w.lastLocal
 	}
+	if node.Synced != nil && last != nil && last.StatSignature != local.StatSignature && last.StatSignature != node.Synced.StatSignature {
+		node.IsRewritten = true
+	}
 	isMoved := previous == nil || previous.Location != local.Location || previous.LocalName != local.LocalName
 	isChanged := isMoved || previous.Inode != local.Inode || previous.IsMountPoint != local.IsMountPoint || previous.Volume != local.Volume
 	if node.IsDirectory {

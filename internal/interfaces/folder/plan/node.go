@@ -91,6 +91,8 @@ type Facts struct {
 	ChangeTime time.Time
 	// GrowthTime is when the local file was first seen to be longer than its record, or zero.
 	GrowthTime time.Time
+	// IsRewritten reports that the local file has been seen in several states since its record was made.
+	IsRewritten bool
 	// ContentTime is when the remote side got its present content, or lost it.
 	ContentTime time.Time
 	Absence     Absence

@@ -43,11 +43,30 @@ func getRemainingDelay(now time.Time, signature localfs.StatSignature, delay tim
 
 // getReadDelay returns the time until a file may be read. A large file whose last change was not a write, but
 // a rename for example, is probably complete, so its read overlaps all but saverule.MinDelay of its debounce interval.
-func getReadDelay(now time.Time, signature localfs.StatSignature) time.Duration {
+func getReadDelay(now time.Time, node *Node) time.Duration {
+	signature := node.Local.StatSignature
 	if selectDebounceInterval(signature) == saverule.LargeDelay && signature.ModTime < signature.ChangeTime {
 		return getRemainingDelay(now, signature, saverule.MinDelay)
 	}
-	return GetDebounceInterval(now, signature)
+	return getPublicationDelay(now, node)
+}
+
+// getPublicationDelay is GetDebounceInterval for the local file of node.
+func getPublicationDelay(now time.Time, node *Node) time.Duration {
+	if isIsolatedEdit(node) {
+		return getRemainingDelay(now, node.Local.StatSignature, saverule.EditDelay)
+	}
+	return GetDebounceInterval(now, node.Local.StatSignature)
+}
+
+// isIsolatedEdit applies saverule.IsIsolatedEdit to a plain file whose writers can be detected.
+func isIsolatedEdit(node *Node) bool {
+	if !localfs.DetectsWriters || node.Synced == nil || node.IsRewritten || node.Local.Location != node.GetSyncedLocation() {
+		return false
+	}
+	actual, recorded := node.Local.StatSignature, node.Synced.StatSignature
+	isPlainFile := actual.Kind == localfs.KindFile && actual.Signature == 0 && actual.Inode != 0 && !isCoarse(actual)
+	return isPlainFile && saverule.IsIsolatedEdit(actual.Size, recorded.Size, time.Duration(actual.ChangeTime-recorded.ChangeTime))
 }
 
 // getGrowthDelay returns the time until a file that may be a recording or a log may be read again.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -88,5 +89,36 @@ func TestLargeFileThatKeepsChangingInPlaceIsReadLessOften(t *testing.T) {
 			record.Ancestry.Base[0] = 1
 		}
 		testutil.RequireIdentical(t, name, test.expected, getRepeatDelay(now, localfs.StatSignature{Size: test.size, ModTime: 1}, record))
+	}
+}
+
+func TestOnlyAnIsolatedEditIsPublishedEarly(t *testing.T) {
+	now, root := time.Unix(1_800_000_000, 1), &Node{}
+	editDelay := saverule.EditDelay
+	if !localfs.DetectsWriters {
+		editDelay = saverule.MinDelay
+	}
+	for name, test := range map[string]struct {
+		change   func(*Node)
+		expected time.Duration
+	}{
+		"edit":                    {func(*Node) {}, editDelay},
+		"save by rename":          {func(node *Node) { node.Local.Inode++ }, editDelay},
+		"a few bytes removed":     {func(node *Node) { node.Local.Size -= 10 }, editDelay},
+		"first half of a rewrite": {func(node *Node) { node.Local.Size /= 2 }, saverule.MinDelay},
+		"truncated":               {func(node *Node) { node.Local.Size = 0 }, saverule.MediumDelay},
+		"second step":             {func(node *Node) { node.IsRewritten = true }, saverule.MinDelay},
+		"just published":          {func(node *Node) { node.Synced.StatSignature.ChangeTime = now.Add(-saverule.MinDelay).UnixNano() }, saverule.MinDelay},
+		"renamed":                 {func(node *Node) { node.Local.Name = "backup" }, saverule.MinDelay},
+		"new file":                {func(node *Node) { node.Synced = nil }, saverule.MinDelay},
+		"database with a log":     {func(node *Node) { node.Local.Signature = 1 }, saverule.MinDelay},
+		"bundle":                  {func(node *Node) { node.Local.Kind = localfs.KindUnit }, saverule.MinDelay},
+	} {
+		signature := localfs.StatSignature{Kind: localfs.KindFile, Size: 1000, Inode: 1, ChangeTime: now.Add(-time.Minute).UnixNano()}
+		node := &Node{Synced: &state.Record{Name: "cut", StatSignature: signature}, SyncedParent: root}
+		signature.ChangeTime = now.UnixNano()
+		node.Local = &Local{Location: Location{Parent: root, Name: "cut"}, Info: localfs.Info{StatSignature: signature}}
+		test.change(node)
+		testutil.RequireIdentical(t, name, test.expected, getPublicationDelay(now, node))
 	}
 }

@@ -104,7 +104,7 @@ func (p *Planner) planDirectory(node *Node) Operation {
 
 func (p *Planner) planRead(node *Node) Operation {
 	signature := node.Local.StatSignature
-	delay := getReadDelay(p.Now, signature)
+	delay := getReadDelay(p.Now, node)
 	if node.Synced != nil {
 		delay = max(delay, getGrowthDelay(p.Now, node.GrowthTime, signature, node.Synced.StatSignature), getRepeatDelay(p.Now, signature, node.Synced))
 	}
@@ -126,7 +126,7 @@ func (p *Planner) requireStableContent(node *Node) Operation {
 	if node.Local.Content == nil || !node.IsStored {
 		return p.planRead(node)
 	}
-	if delay := GetDebounceInterval(p.Now, node.Local.StatSignature); delay > 0 {
+	if delay := getPublicationDelay(p.Now, node); delay > 0 {
 		return p.waitForProgram(delay)
 	}
 	return Operation{}

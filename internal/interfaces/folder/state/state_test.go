@@ -52,6 +52,26 @@ func TestIndexesFollowMovesAndDeletes(t *testing.T) {
 	testutil.RequireNoError(t, store.Err())
 }
 
+func TestUnidentifiedRecordIsFoundOnceItHasAnInode(t *testing.T) {
+	store := openStore(t, filepath.Join(t.TempDir(), "state"))
+	signature := localfs.StatSignature{Size: 5, ModTime: 7}
+	for id, name := range []string{1: "installed", 2: "abandoned"} {
+		if name != "" {
+			store.SetUnidentifiedRecord(&Record{ID: ID(id), Name: name, Version: Version{Permanode: blob.Ref{byte(id)}}, StatSignature: signature})
+		}
+	}
+	testutil.RequireNoError(t, store.Commit())
+	testutil.RequireEqual(t, 0, len(store.FindByIdentity(signature)))
+	testutil.RequireEqual(t, []string{"installed"}, listNames(store.FindByPermanode(blob.Ref{1})))
+
+	signature.Inode = 9
+	store.SetRecord(1, &Record{ID: 1, Name: "installed", StatSignature: signature})
+	store.SetRecord(2, nil)
+	testutil.RequireNoError(t, store.Commit())
+	testutil.RequireEqual(t, []string{"installed"}, listNames(store.FindByIdentity(signature)))
+	testutil.RequireNoError(t, store.Err())
+}
+
 func TestIntentsLastUntilTheNextCommit(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
 	store := openStore(t, path)
