@@ -3,11 +3,11 @@ package fetch
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
@@ -20,7 +20,6 @@ var errUnrequestedBytes = errors.New("the remote sent content that is not part o
 type blobStore struct {
 	store   *store.Store
 	content *completeness.Tracker
-	hasher  blob.Hasher
 	deltas  *deltaState
 }
 
@@ -115,7 +114,7 @@ func (b *blobStore) hashBlobs(received []compression.Payload, maxSize int64) (ma
 		return nil, errUnrequestedBytes
 	}
 	blobs := make(map[blob.Ref]store.Record, len(received))
-	for index, ref := range b.store.Codec().ComputeRefs(&b.hasher, received...) {
+	for index, ref := range b.store.Codec().ComputeRefs(received...) {
 		if ref.IsZero() {
 			return nil, errUnrequestedBytes
 		}
@@ -166,7 +165,7 @@ type bodyBuilder struct {
 }
 
 func (b *blobStore) newBodyBuilder(project claim.ProjectID, message []byte, maxSize int) *bodyBuilder {
-	return &bodyBuilder{store: b.selectStore(project), message: message, remainingSize: maxSize, cursor: store.ReadCursor{Hasher: &b.hasher}}
+	return &bodyBuilder{store: b.selectStore(project), message: message, remainingSize: maxSize}
 }
 
 // appendBlobs is appendBlob for each of refs. The length of each run limits how far the next one reads ahead.
@@ -174,7 +173,7 @@ func (b *bodyBuilder) appendBlobs(refs []blob.Ref) {
 	for count := len(refs); len(refs) > 0 && b.remainingSize > 0; refs = refs[count:] {
 		count = b.store.ReadRun(refs[:min(2*count, len(refs))], func(payload compression.Payload) {
 			if blobHeaderSize+len(payload.Data) > cap(b.message)-len(b.message) { // Growing by append would copy it many times.
-				b.message = slices.Grow(b.message, max(0, min(b.remainingSize, 2*len(refs)*len(payload.Data)))+len(refs)*blobHeaderSize)
+				b.growMessage(max(0, min(b.remainingSize, 2*len(refs)*len(payload.Data))) + len(refs)*blobHeaderSize)
 			}
 			if b.remainingSize -= payload.PlainSize(); b.remainingSize >= 0 {
 				b.message = append(appendBlobHeader(b.message, payload), payload.Data...)
@@ -184,6 +183,13 @@ func (b *bodyBuilder) appendBlobs(refs []blob.Ref) {
 			b.appendBlob(refs[0])
 			count = 1
 		}
+	}
+}
+
+// growMessage is slices.Grow with a pooled buffer, which the link releases.
+func (b *bodyBuilder) growMessage(byteCount int) {
+	if byteCount > cap(b.message)-len(b.message) {
+		b.message = append(transport.AllocateMessage(len(b.message) + byteCount)[:0], b.message...)
 	}
 }
 

@@ -45,7 +45,7 @@ func TestComputeRefsMatchesTheStandardLibrary(t *testing.T) {
 func TestHasherGivesEachCallerItsOwnRef(t *testing.T) {
 	var hasher blob.Hasher
 	for _, count := range []int{1, 2, 3, 16} {
-		blobs, actual := generateBlobs(uint64(count), count, 1000<<10, 1500<<10), make([]blob.Ref, count)
+		blobs, actual := generateBlobs(uint64(count), count, 200<<10, 3000<<10), make([]blob.Ref, count)
 		var callers sync.WaitGroup
 		for index := range blobs {
 			callers.Go(func() { actual[index] = hasher.ComputeRefs(blobs[index])[0] })

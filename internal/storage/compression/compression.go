@@ -54,6 +54,7 @@ func (p Payload) PlainSize() int {
 type Codec struct {
 	fastEncoders, defaultEncoders coderCache[zstd.Encoder]
 	decoders                      coderCache[zstd.Decoder]
+	hasher                        blob.Hasher
 }
 
 // Compress returns the compressed payload of plain, or nil if plain should stay as it is. The caller may pass
@@ -114,16 +115,19 @@ func (c *Codec) AppendPlain(buffer []byte, payload Payload) ([]byte, error) {
 	return extended, nil
 }
 
+// ComputePlainRefs is ComputeRefs for blobs that are not compressed.
+func (c *Codec) ComputePlainRefs(blobs ...[]byte) []blob.Ref { return c.hasher.ComputeRefs(blobs...) }
+
 // ComputeRefs returns the ref of each blob of payloads, or the zero ref for one that does not decompress. It
-// holds one decompressed blob at a time. hasher may be nil.
-func (c *Codec) ComputeRefs(hasher *blob.Hasher, payloads ...Payload) []blob.Ref {
+// holds one decompressed blob at a time.
+func (c *Codec) ComputeRefs(payloads ...Payload) []blob.Ref {
 	plainBlobs := make([][]byte, 0, len(payloads))
 	for _, payload := range payloads {
 		if !payload.IsCompressed {
 			plainBlobs = append(plainBlobs, payload.Data)
 		}
 	}
-	plainRefs := hasher.ComputeRefs(plainBlobs...)
+	plainRefs := c.hasher.ComputeRefs(plainBlobs...)
 	if len(plainBlobs) == len(payloads) {
 		return plainRefs
 	}
@@ -135,7 +139,7 @@ func (c *Codec) ComputeRefs(hasher *blob.Hasher, payloads ...Payload) []blob.Ref
 		}
 		buffer := pool.Get(payload.PlainSize())
 		if plain, err := c.AppendPlain(buffer[:0], payload); err == nil {
-			refs[index] = blob.ComputeRef(plain)
+			refs[index] = c.hasher.ComputeRefs(plain)[0]
 		}
 		pool.Put(buffer)
 	}

@@ -55,7 +55,7 @@ func TestCompressibleBlobsShrinkAndRoundTrip(t *testing.T) {
 		actual, err := c.AppendPlain([]byte("prefix"), payload)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, true, bytes.Equal(append([]byte("prefix"), plain...), actual))
-		testutil.RequireEqual(t, []blob.Ref{blob.ComputeRef(plain), blob.ComputeRef(payload.Data)}, c.ComputeRefs(nil, payload, Payload{Data: payload.Data}))
+		testutil.RequireEqual(t, []blob.Ref{blob.ComputeRef(plain), blob.ComputeRef(payload.Data)}, c.ComputeRefs(payload, Payload{Data: payload.Data}))
 	}
 }
 
@@ -98,7 +98,7 @@ func TestWrongSizeIsRefusedInBoundedMemory(t *testing.T) {
 		if byteCount := after.TotalAlloc - before.TotalAlloc; string(actual) != "prefix" || byteCount > 4<<20 {
 			t.Fatalf("%s: expected the unchanged buffer and at most 4 MiB allocated, actual lengths %d and %d", name, len(actual), byteCount)
 		}
-		testutil.RequireEqual(t, []blob.Ref{{}}, c.ComputeRefs(nil, Payload{data, true}))
+		testutil.RequireEqual(t, []blob.Ref{{}}, c.ComputeRefs(Payload{data, true}))
 	}
 }
 

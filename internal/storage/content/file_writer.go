@@ -132,7 +132,7 @@ func (m *Manager) hashSegment(buffer *segment) error {
 	for index, chunk := range buffer.chunks {
 		chunks[index], data = data[:chunk.Size], data[chunk.Size:]
 	}
-	for index, ref := range m.hasher.ComputeRefs(chunks...) {
+	for index, ref := range m.store.Codec().ComputePlainRefs(chunks...) {
 		buffer.chunks[index].Ref = ref
 	}
 	return nil

@@ -24,7 +24,6 @@ type Manager struct {
 type sharedState struct {
 	chunker *tree.Chunker
 
-	hasher       blob.Hasher
 	segments     sync.Pool // of *segment
 	writeSlots   map[store.PackClass]chan struct{}
 	streamMemory *semaphore.Weighted

@@ -28,7 +28,7 @@ func (s *Store) identifyGap(pack packName, gap byteRange) (record Damage, isIden
 // identifyPayload leaves the scope of the result open, because the damage may have changed the stored one.
 func (s *Store) identifyPayload(payload []byte, storedRef blob.Ref) (record Damage, isIdentified bool) {
 	for _, candidate := range []encoding{encodingPlain, encodingZstd} {
-		ref := s.Codec().ComputeRefs(nil, candidate.wrapPayload(payload))[0]
+		ref := s.Codec().ComputeRefs(candidate.wrapPayload(payload))[0]
 		if ref.IsZero() || countMatchingBytes(ref, storedRef) < minMatchingRefBytes {
 			continue
 		}

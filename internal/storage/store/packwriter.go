@@ -11,7 +11,6 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/timedfs"
 )
@@ -38,7 +37,6 @@ type packWriter struct {
 	length        int64 // the end of the last record
 	durableLength int64
 	recordCount   int64 // of a continued pack, it omits the decisions and the dropped blobs of earlier runs
-	hasher        blob.Hasher
 	codec         *compression.Codec
 	paddedLength  int64 // the end of the zeros that this writer has written after the records
 	// table lists the records of a bulk pack.
@@ -197,7 +195,7 @@ func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []b
 // verifyEntries reads entries, which are in pack order, and checks them against their refs.
 func (w *packWriter) verifyEntries(entries []*entry) error {
 	last := entries[len(entries)-1].location
-	window := packWindow{file: w.file, hasher: &w.hasher, codec: w.codec, salt: w.pack.salt, end: last.getEnd()}
+	window := packWindow{file: w.file, codec: w.codec, salt: w.pack.salt, end: last.getEnd()}
 	defer window.release()
 	for len(entries) > 0 {
 		count, err := window.verifyBufferedEntries(entries)

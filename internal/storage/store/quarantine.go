@@ -132,7 +132,7 @@ func (s *Store) reviewRecord(ref blob.Ref, stored location, discardsDamaged bool
 	}
 	if !current.isPresent() {
 		payload := make([]byte, stored.size)
-		switch readErr := s.readPayload(s.mediumHandles, payload, ref, stored, nil); {
+		switch readErr := s.readPayload(s.mediumHandles, payload, ref, stored); {
 		case readErr == nil:
 			if err := s.restoreRecord(Record{Kind: stored.kind, Ref: ref, Data: payload, Scope: stored.scope}, stored); !errors.Is(err, errNotQuarantined) {
 				return err == nil, err

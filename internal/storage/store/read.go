@@ -24,11 +24,7 @@ type Damage struct {
 func (h recordHeader) describeDamage() Damage { return Damage{h.ref, h.kind, h.scope} }
 
 // ReadCursor is the state of a sequence of calls of AppendNextPayload. The zero value starts one.
-type ReadCursor struct {
-	// Hasher, which may be nil, verifies the blobs.
-	Hasher *blob.Hasher
-	last   location
-}
+type ReadCursor struct{ last location }
 
 // Read returns a blob, verified against ref. A damaged blob is dropped from the index and reported to
 // the damage handler; it then yields errcode.NotFound like an absent one. So does a blob that stays unreadable. Either record
@@ -42,7 +38,7 @@ func (s *Store) AppendBlob(buffer []byte, ref blob.Ref) ([]byte, error) {
 		if stored.encoding == encodingZstd {
 			extended, err = s.appendDecompressed(buffer, ref, stored)
 		} else {
-			extended, err = s.appendPayload(buffer, ref, stored, nil)
+			extended, err = s.appendPayload(buffer, ref, stored)
 		}
 		return err
 	})
@@ -57,7 +53,7 @@ func (s *Store) AppendBlob(buffer []byte, ref blob.Ref) ([]byte, error) {
 // a blob is verified but may have been dropped, so a success does not show that the store retains it.
 func (s *Store) AppendNextPayload(buffer []byte, ref blob.Ref, cursor *ReadCursor) (extended []byte, payload compression.Payload, err error) {
 	err = s.readBlob(ref, cursor, func(stored location) (err error) {
-		extended, err = s.appendPayload(buffer, ref, stored, cursor.Hasher)
+		extended, err = s.appendPayload(buffer, ref, stored)
 		return err
 	})
 	if err != nil {
@@ -124,9 +120,9 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 	return location{}
 }
 
-func (s *Store) appendPayload(buffer []byte, ref blob.Ref, stored location, hasher *blob.Hasher) ([]byte, error) {
+func (s *Store) appendPayload(buffer []byte, ref blob.Ref, stored location) ([]byte, error) {
 	extended := slices.Grow(buffer, int(stored.size))[:len(buffer)+int(stored.size)]
-	return extended, s.readPayload(s.handles, extended[len(buffer):], ref, stored, hasher)
+	return extended, s.readPayload(s.handles, extended[len(buffer):], ref, stored)
 }
 
 func (s *Store) appendDecompressed(buffer []byte, ref blob.Ref, stored location) ([]byte, error) {
@@ -136,7 +132,7 @@ func (s *Store) appendDecompressed(buffer []byte, ref blob.Ref, stored location)
 		return nil, err
 	}
 	extended, err := s.Codec().AppendPlain(buffer, stored.encoding.wrapPayload(payload))
-	if err != nil || blob.ComputeRef(extended[len(buffer):]) != ref {
+	if err != nil || s.Codec().ComputePlainRefs(extended[len(buffer):])[0] != ref {
 		return nil, errDamaged
 	}
 	return extended, nil
@@ -147,9 +143,9 @@ func isDamage(err error) bool {
 	return errors.Is(err, errDamaged) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *Store) readPayload(handles *handleCache, payload []byte, ref blob.Ref, stored location, hasher *blob.Hasher) error {
+func (s *Store) readPayload(handles *handleCache, payload []byte, ref blob.Ref, stored location) error {
 	err := s.readUnverifiedPayload(handles, payload, stored)
-	if err == nil && s.Codec().ComputeRefs(hasher, stored.encoding.wrapPayload(payload))[0] != ref {
+	if err == nil && s.Codec().ComputeRefs(stored.encoding.wrapPayload(payload))[0] != ref {
 		return errDamaged
 	}
 	return err

@@ -28,7 +28,7 @@ func (s *Store) AppendBlobs(buffer []byte, refs []blob.Ref) (extended []byte, si
 		for index, stored := range adjacent {
 			payloads[index] = records[stored.offset-adjacent[0].offset:][:stored.size]
 		}
-		intactCount := blob.CountMatching(blob.ComputeRefs(payloads), refs[len(sizes):])
+		intactCount := blob.CountMatching(s.Codec().ComputePlainRefs(payloads...), refs[len(sizes):])
 		for _, payload := range payloads[:intactCount] {
 			buffer, sizes = append(buffer, payload...), append(sizes, len(payload)) // Moves it over the record headers.
 		}

@@ -28,7 +28,7 @@ func (s *Store) ReadRun(refs []blob.Ref, visit func(compression.Payload)) int {
 		return 0
 	}
 	payloads := matchRecords(records, row.name.salt, first.offset, first.scope, refs)
-	payloads = payloads[:blob.CountMatching(s.Codec().ComputeRefs(nil, payloads...), refs)]
+	payloads = payloads[:blob.CountMatching(s.Codec().ComputeRefs(payloads...), refs)]
 	for _, payload := range payloads {
 		visit(payload)
 	}

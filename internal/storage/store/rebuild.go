@@ -78,7 +78,7 @@ func (r *ownerRebuild) addClaimsInGaps() error {
 			return nil
 		}
 		payload := make([]byte, stored.size)
-		if r.store.readPayload(r.store.handles, payload, ref, stored, nil) != nil {
+		if r.store.readPayload(r.store.handles, payload, ref, stored) != nil {
 			return r.dropClaim(ref, stored)
 		}
 		return r.addRecord(Record{Kind: KindClaim, Ref: ref, Data: payload, Scope: stored.scope}, stored)

@@ -22,7 +22,6 @@ type packWindow struct {
 	end    int64 // nothing is read from this offset on
 	start  int64 // the offset of buffer
 	buffer []byte
-	hasher *blob.Hasher // may be nil
 	codec  *compression.Codec
 	// readAheadSize, if larger than the constant of that name, replaces it.
 	readAheadSize int64
@@ -86,7 +85,7 @@ func (w *packWindow) verifyBufferedEntries(entries []*entry) (int, error) {
 		}
 		payloads, refs = append(payloads, entry.location.encoding.wrapPayload(data[end-entry.location.size:end])), append(refs, entry.Ref)
 	}
-	if count := blob.CountMatching(w.codec.ComputeRefs(w.hasher, payloads...), refs); count < len(payloads) {
+	if count := blob.CountMatching(w.codec.ComputeRefs(payloads...), refs); count < len(payloads) {
 		return count, errDamaged
 	}
 	return len(payloads), err
@@ -104,7 +103,7 @@ type span struct {
 
 // isIntact trusts a payload in an unknown encoding, which cannot be verified.
 func (s *span) isIntact() bool {
-	return !s.isGap && (!s.isVerifiable() || s.codec.ComputeRefs(nil, s.header.encoding.wrapPayload(s.payload))[0] == s.header.ref)
+	return !s.isGap && (!s.isVerifiable() || s.codec.ComputeRefs(s.header.encoding.wrapPayload(s.payload))[0] == s.header.ref)
 }
 
 func (s *span) overlaps(other byteRange) bool { return s.start < other.end && other.start < s.end }

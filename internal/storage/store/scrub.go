@@ -206,7 +206,7 @@ func (p *scrubPass) verifyByIndex(ctx context.Context, pack packID) error {
 // payload again, and drops one that is wrong or on an unreadable sector.
 func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, err error) {
 	payload := make([]byte, stored.size)
-	err = retryAfterMediumError(func() error { return p.store.readPayload(p.store.mediumHandles, payload, ref, stored, nil) })
+	err = retryAfterMediumError(func() error { return p.store.readPayload(p.store.mediumHandles, payload, ref, stored) })
 	row, _ := p.store.locations.getPack(stored.pack)
 	if err == nil && p.store.IsReadOnly() {
 		return true, nil
