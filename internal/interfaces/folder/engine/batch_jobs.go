@@ -76,8 +76,8 @@ func (r *round) addBatchedJob(node *plan.Node, key jobKey) {
 }
 
 func (r *round) submitBatches() {
-	r.submitBatch(r.readBatch, r.Engine.readBatchedLeaves)
-	r.submitBatch(r.writeBatch, r.Engine.stageBatchedLeaves)
+	r.submitBatch(r.readBatch, r.readBatchedLeaves)
+	r.submitBatch(r.writeBatch, r.stageBatchedLeaves)
 	r.readBatch, r.writeBatch = jobBatch{}, jobBatch{}
 }
 
