@@ -49,7 +49,9 @@ const (
 // direction, so it reaches all keepers from any author.
 type pushTree struct {
 	project claim.ProjectID
-	edges   map[claim.DeviceID]*Edge
+	// edges has the newest link to each neighbor. spareEdges has the others, which exist while one replaces another.
+	edges      map[claim.DeviceID]*Edge
+	spareEdges []*Edge
 	// parent is one of candidates, or nil.
 	parent     *Edge
 	candidates []candidate
@@ -89,7 +91,7 @@ func (p *Pusher) AddEdge(project claim.ProjectID, added *Edge) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
-	if t.edges[added.link.Remote()] = added; added.link.IsSlow() {
+	if t.addEdgeLocked(added); added.link.IsSlow() {
 		p.roundTrips[added.link.Remote()] = added.link.MinRoundTrip()
 	}
 	p.selectParentLocked(t)
@@ -101,11 +103,32 @@ func (p *Pusher) RemoveEdge(project claim.ProjectID, removed *Edge) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
+	if t.removeEdgeLocked(removed); t.parent == removed {
+		p.replaceParentLocked(t)
+	}
+}
+
+// addEdgeLocked takes the links to one device in any order, since each joins a project when its own messages say so.
+func (t *pushTree) addEdgeLocked(added *Edge) {
+	current := t.edges[added.link.Remote()]
+	if current != nil && current.openTime.After(added.openTime) {
+		current, added = added, current
+	}
+	if t.edges[added.link.Remote()] = added; current != nil && current != added {
+		t.spareEdges = append(t.spareEdges, current)
+	}
+}
+
+func (t *pushTree) removeEdgeLocked(removed *Edge) {
 	if t.edges[removed.link.Remote()] == removed {
 		delete(t.edges, removed.link.Remote())
 	}
-	if t.parent == removed {
-		p.replaceParentLocked(t)
+	spareEdges := t.spareEdges
+	t.spareEdges = nil
+	for _, spare := range spareEdges {
+		if spare != removed {
+			t.addEdgeLocked(spare)
+		}
 	}
 }
 
