@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/coordinator"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/runner"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
@@ -37,6 +39,7 @@ type hostFlags struct {
 	invite            string
 	recoveryKeyPath   string
 	hasDedicatedHosts bool
+	coordinatorPort   uint16
 
 	layout     network.HostLayout
 	localPeers []int
@@ -49,6 +52,7 @@ func (f *hostFlags) registerFlags(command *cobra.Command) {
 	flags.IntVar(&f.hostIndex, "host-index", 0, "index of this machine in --hosts")
 	flags.BoolVar(&f.hasDedicatedHosts, "dedicated-hosts", false, "run each peer that keeps all projects alone on one of the last machines of --hosts")
 	flags.Uint16Var(&f.layout.BasePort, "base-port", 10000, "listen port of each machine's first peer")
+	flags.Uint16Var(&f.coordinatorPort, "coordinator-port", 0, "machine 0 passes the invites and the start time on this `PORT`, without authentication")
 	flags.StringVar(&f.invite, "invite", "", "contents of the invite.txt that machine 0 writes to its output directory; with households, its line number --host-index")
 	flags.StringVar(&f.recoveryKeyPath, "recovery-key", "", "`FILE` with the recovery.key of peer 0, which the workload mixed needs on the other machines")
 	flags.Func("start-time", "agreed `TIME` of time_ms 0 on all machines, such as 2027-01-31T12:00:00Z (default: wait for "+startFileName+" in the output directory)",
@@ -66,13 +70,15 @@ func (f *hostFlags) validateFlags() error {
 	switch {
 	case !f.isEnabled() && (f.invite != "" || !f.startTime.IsZero() || f.hostIndex != 0):
 		return errors.New("--invite, --start-time and --host-index need --hosts")
-	case !f.isEnabled() && f.hasDedicatedHosts:
-		return errors.New("--dedicated-hosts needs --hosts")
+	case !f.isEnabled() && (f.hasDedicatedHosts || f.coordinatorPort != 0):
+		return errors.New("--dedicated-hosts and --coordinator-port need --hosts")
 	case !f.isEnabled():
 		return nil
 	case f.hostIndex < 0 || f.hostIndex >= len(f.names):
 		return fmt.Errorf("--host-index is %d, expected 0 to %d", f.hostIndex, len(f.names)-1)
-	case (f.hostIndex == 0) != (f.invite == ""):
+	case f.coordinatorPort != 0 && (f.invite != "" || !f.startTime.IsZero()):
+		return errors.New("--coordinator-port excludes --invite and --start-time")
+	case f.coordinatorPort == 0 && (f.hostIndex == 0) != (f.invite == ""):
 		return fmt.Errorf("--host-index is %d: every machine but 0 needs --invite, and machine 0 takes none", f.hostIndex)
 	case !f.startTime.IsZero() && time.Until(f.startTime) < 0:
 		return fmt.Errorf("--start-time %s is in the past", f.startTime.Format(time.RFC3339))
@@ -148,6 +154,27 @@ func (f *hostFlags) configureShard(options *runner.Options, outputDirectory stri
 		},
 	}
 	options.Cluster.Invite, options.Cluster.RecoveryKeyPath = strings.TrimSpace(f.invite), f.recoveryKeyPath
+}
+
+// connectCoordinator follows configureShard, and replaces the files for the invite and the start time.
+func (f *hostFlags) connectCoordinator(ctx context.Context, options *runner.Options) (closeServer func() error, err error) {
+	client := coordinator.Client{Address: netip.AddrPortFrom(f.layout.Hosts[0], f.coordinatorPort).String(), MachineIndex: f.hostIndex}
+	options.Shard.WaitForStartTime = client.WaitForStartTime
+	if f.hostIndex > 0 {
+		options.Cluster.Logger.Info("waiting for the invite", "coordinator", client.Address)
+		options.Cluster.Invite, err = client.WaitForInvite(ctx)
+		return func() error { return nil }, err
+	}
+	listener, err := net.Listen("tcp", client.Address)
+	if err != nil {
+		return nil, fmt.Errorf("--coordinator-port: %w", err)
+	}
+	server := coordinator.StartServer(listener, len(f.names))
+	options.Shard.PublishInvite = func(lines string) error {
+		server.PublishInvites(strings.Split(lines, "\n"))
+		return nil
+	}
+	return server.Close, nil
 }
 
 // waitForStartFile reports that the setup has ended, and returns the time that is written in response.

@@ -4,9 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
@@ -36,6 +39,29 @@ func TestLoadStartsAtStartTime(t *testing.T) {
 			}
 		}
 		t.Fatal("every start time was refused")
+	})
+}
+
+func TestCoordinatorStartsTwoHostsTogether(t *testing.T) {
+	t.Parallel()
+	clustertest.RunIsolated(t, func(t *testing.T) {
+		const plan = `{"duration_ms":100,"chunk_size":4096,"projects":["film"],"peers":[{"peer":0,"keeps":"all"},{"peer":1,"keeps":"all"}]}`
+		var runs errgroup.Group
+		outputDirectories := []string{t.TempDir(), t.TempDir()}
+		for hostIndex, outputDirectory := range outputDirectories {
+			command := newClusterCommand(t, "run", "-", "--output", outputDirectory, "--hosts", "127.0.0.2,127.0.0.3",
+				"--host-index", strconv.Itoa(hostIndex), "--coordinator-port", "9001", "--timeout", "1s")
+			command.Stdin, command.Stderr = strings.NewReader(plan), t.Output()
+			runs.Go(command.Run)
+		}
+		testutil.RequireNoError(t, runs.Wait())
+		var startTimes []history.Time
+		for _, outputDirectory := range outputDirectories {
+			recorded, err := history.ReadFiles(filepath.Join(outputDirectory, historyFileName))
+			testutil.RequireNoError(t, err)
+			startTimes = append(startTimes, recorded.GetPhaseStart(history.PhaseLoad))
+		}
+		testutil.RequireIdentical(t, "start of the load", startTimes[0], startTimes[1])
 	})
 }
 

@@ -29,8 +29,10 @@ func (f *runFlags) validateNetworkFlags(command *cobra.Command, plan *schedule.S
 	hasLinkFlags := command.Flags().Changed("queue-delay") || command.Flags().Changed("loss")
 	hasUplinkFlags := f.nat != natFlags{natPercent: f.nat.natPercent}
 	switch {
-	case hasLinkFlags && (!plan.HasHouseholds() || f.hosts.isEnabled()):
-		return errors.New("--queue-delay and --loss need a schedule with households, and exclude --hosts")
+	case hasLinkFlags && !plan.HasHouseholds():
+		return errors.New("--queue-delay and --loss need a schedule with households")
+	case command.Flags().Changed("loss") && f.hosts.isEnabled():
+		return errors.New("--hosts excludes --loss")
 	case !plan.HasHouseholds() && f.nat.isEnabled() && f.hosts.isEnabled():
 		return errors.New("--hosts excludes --nat and the uplink flags")
 	case !plan.HasHouseholds():

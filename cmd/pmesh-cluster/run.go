@@ -194,6 +194,13 @@ func (f *runFlags) recordHistory(command *cobra.Command, plan *schedule.Schedule
 	if f.hosts.isEnabled() {
 		f.hosts.configureShard(&options, f.getOutputPath(""))
 	}
+	if f.hosts.coordinatorPort != 0 {
+		closeServer, connectErr := f.hosts.connectCoordinator(command.Context(), &options)
+		if connectErr != nil {
+			return connectErr
+		}
+		defer func() { err = errors.Join(err, closeServer()) }()
+	}
 	switch {
 	case plan.HasHouseholds():
 		return f.runInHouseholds(command, plan, output, options)
