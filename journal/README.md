@@ -94,6 +94,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Devices that share a LAN (T33)](lan-rings.md)
 - [Sixty peers on a mixed network](mixed-network.md)
 - [The main job at full size](households.md)
+- [The inputs and checks of each benchmark](benchmark-methods.md)
 
 ## Transport
 

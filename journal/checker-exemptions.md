@@ -40,3 +40,16 @@ need not merge, because only the newest is merged with the others. The manual st
 | `isActionFailureExplained` | A code that a race can cause for that kind of action. In `eviction` and `pool`, `not_found` and `incomplete` also need that the peer had not saved or listed the file. |
 
 Each has a case in the tests of `check` that the former checker accepted.
+
+## The exemptions that remain
+
+- The rules for a path's versions and tags skip derived names, the top-level directory of a write to one (the whole project if the top-level name is derived), paths that moves connect with over 128 others, and top-level directories that receive a move from another project. For a name used as a file and as a directory they check only that the bytes survive.
+- Other features compact the packs too, so a purge that leaves a pack unchanged shows only in a schedule whose only feature is `purges`. That feature has no hosts or folders, and the thief of `theft` does not purge; the tests of `internal/archive/purge` cover those.
+- In `theft`, an honest edit made during the theft may end as a conflict copy, or in the directory to which the thief moved it. The operator knows how far the stolen device was backdated, or else its owner wrote no file.
+- A removed file may return to a folder if another peer renamed it or removed another file at its path, unless that peer had synced the change before the file existed. It may also return after a restore of the removing peer, or if a wiped or restored peer can have caught up with one that lacked the file's claim, unless its folder had synced the removal. Its bytes may stay in one other file if that peer had renamed a conflict copy that had them too.
+- Each kind of action of the features may fail with those of `not_found`, `conflict` and `incomplete` that a race can cause. Only `eviction` and `pool` reject such a refusal if the peer is known to have the file, and no `conflict` needs evidence.
+- The plan of a purge omits the versions that its device has erased. After a late cancel, any later purge in force therefore excuses such a version's absence.
+- An unreadable version of a document excuses the edits from before the last loss of a disk in its project.
+- In `mixed`, an edit need not survive a later purge of its directory, unless that was canceled in time. Only files that were saved through the API are checked for erasure. A follower's eviction, or a repeated one, needs only one other holder, and a copy of a bundle is recognized by its manifest unless a host lists it.
+- In `mixed`, a restore excuses one conflict copy of a document if the peer's folder can have had an unsent edit of it. A prune of a document excuses its unmerged versions unless the common base of each pair is still readable.
+- In `mixed`, after the loss of a disk, a folder may keep and report a document beside a conflict copy that no peer can read. It must have all changes of some version that is gone; the history does not show which version that copy is.
