@@ -89,7 +89,9 @@ func (s *Service) summarizeProject(ctx context.Context, project catalog.Project)
 	c := s.newCounter(devices, project.ID, CountOptions{Minimum: s.options.MinCopies})
 	// No file has fewer copies than the whole project.
 	report, err := c.finishReport(ctx, c.addFiles(ctx, "", func() bool { return c.report.FileCount > 0 && c.report.CopyCount <= fullCopyCount }))
-	result.Reason = DescribeSilentDevices(devices.listSilentKeepers())
+	if project.Role != catalog.RoleNone { // The keepers refuse a device without access.
+		result.Reason = DescribeSilentDevices(devices.listSilentKeepers())
+	}
 	isCutShort := ctx.Err() != nil || errors.Is(err, errcode.CatchingUp)
 	switch result.CopyCount = report.CopyCount; {
 	case err != nil && !isCutShort:
