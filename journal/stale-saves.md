@@ -69,3 +69,6 @@ Seed 121 of `locks` lost an edit at a load average of 250, after the checker had
 whether the replaced file had been read, and then replaced it with several system calls. A load between the two left an older version on record as the loaded one, or none.
 The next save then superseded the editor's own conflict copy, or the incoming version. Two tests that load the file just before the exchange reproduced both.
 That this was the seed's cause is inferred from its timing. The folder now watches the departing file until it is gone.
+
+A second gap had the same effect. While the peer had the file open itself, it dropped the events, and looked at the access time by path when it closed. If a program loaded and saved
+within that time, the path had another file, or the load seemed to follow the write. The log now judges each such event at once, through its own descriptor.

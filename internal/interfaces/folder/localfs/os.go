@@ -35,24 +35,20 @@ type osDirectory struct {
 type osFile struct {
 	*os.File
 	hasStableInodes bool
-	// endAccess is nil unless the file has a ReadWatch.
-	endAccess func()
+	// closeWatched is nil unless the file has a ReadWatch, and then closes it.
+	closeWatched func() error
 }
 
 func (f osFile) Close() error {
-	if f.endAccess != nil {
-		defer f.endAccess()
+	if f.closeWatched != nil {
+		return f.closeWatched()
 	}
 	return f.File.Close()
 }
 
-// openUnobserved opens name for reading, which no ReadWatch counts.
-func (d *osDirectory) openUnobserved(name string) (file osFile, err error) {
-	file = osFile{hasStableInodes: d.hasStableInodes, endAccess: d.beginOwnAccess(name)}
-	if file.File, err = d.openForReading(name); err != nil && file.endAccess != nil {
-		file.endAccess()
-	}
-	return file, err
+func (d *osDirectory) openUnwatched(name string) (osFile, error) {
+	file, err := d.openForReading(name)
+	return osFile{File: file, hasStableInodes: d.hasStableInodes}, err
 }
 
 // setFileID also sets Inode if the file system keeps that number for the life of the entry.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,7 +28,7 @@ const (
 	minUserWatchCount = 8192
 )
 
-// readLog has the inotify watches of single files. An event does not name its process, so the log drops those
+// readLog has the inotify watches of single files. An event does not name its process, so the log doubts those
 // that a file raises while this process has it open. That makes it one for the process.
 type readLog struct {
 	// events is the inotify instance, and descriptor its number.
@@ -77,6 +78,8 @@ type inotifyReadWatch struct {
 	isWritten, isReadAfterWrite bool
 	// openCount is the number of other processes' open descriptors and mappings, and ownOpenCount that of this one's.
 	openCount, ownOpenCount int
+	// ownFiles are this process's descriptors, which show the access time also after the file has lost its name.
+	ownFiles []*os.File
 }
 
 func (d *osDirectory) recordsAccessTimes() bool {
@@ -167,18 +170,24 @@ func (w *inotifyReadWatch) applyEventLocked(mask uint32) {
 	case mask&unix.IN_OPEN != 0 && w.ownOpenCount == 0:
 		w.openCount++
 	}
-	if mask&(unix.IN_ACCESS|unix.IN_CLOSE_NOWRITE) != 0 && w.ownOpenCount == 0 {
-		if isMarked, _ := w.checkMark(); !isMarked {
+	if mask&(unix.IN_ACCESS|unix.IN_CLOSE_NOWRITE) != 0 {
+		// While this process has the file open, only the access time can show that the event is another's.
+		if isMarked, isKnown := w.checkMark(); !isMarked && (isKnown || w.ownOpenCount == 0) {
 			w.noteReadLocked()
 		}
 	}
 }
 
 // checkMark tells an editor's read from one with O_NOATIME, by which indexers and backup programs ask not to count.
-// isKnown is false if the file is no longer at its path.
+// isKnown is false if the file is neither open in this process nor at its path.
 func (w *inotifyReadWatch) checkMark() (isMarked, isKnown bool) {
 	if w.markedPath == "" {
 		return false, false
+	}
+	for _, file := range w.ownFiles {
+		if info, err := file.Stat(); err == nil && w.key.inode == info.Sys().(*syscall.Stat_t).Ino {
+			return hasUnreadMark(getAccessTime(info)), true
+		}
 	}
 	info, err := statEntry(unix.AT_FDCWD, w.markedPath, true)
 	isKnown = err == nil && w.key == fileKey{device: info.Device, inode: info.FileID}
@@ -240,28 +249,37 @@ func (w *inotifyReadWatch) IgnoreWrites() {
 
 func (w *inotifyReadWatch) Close() { w.updateWatch(w.endLocked) }
 
-// beginOwnAccess precedes an open of name, and endAccess, unless it is nil, follows the close.
-func (d *osDirectory) beginOwnAccess(name string) (endAccess func()) {
+// openUnobserved opens name for reading, which no ReadWatch counts.
+func (d *osDirectory) openUnobserved(name string) (osFile, error) {
+	w := d.findWatch(name)
+	if w == nil {
+		return d.openUnwatched(name)
+	}
+	w.updateWatch(func() { w.ownOpenCount++ })
+	endAccess := func() { w.updateWatch(func() { w.ownOpenCount-- }) }
+	file, err := d.openUnwatched(name)
+	if err != nil {
+		endAccess()
+		return file, err
+	}
+	w.updateWatch(func() { w.ownFiles = append(w.ownFiles, file.File) })
+	file.closeWatched = sync.OnceValue(func() error {
+		defer endAccess()
+		w.updateWatch(func() { w.ownFiles = slices.DeleteFunc(w.ownFiles, func(own *os.File) bool { return own == file.File }) })
+		return file.File.Close()
+	})
+	return file, nil
+}
+
+func (d *osDirectory) findWatch(name string) *inotifyReadWatch {
 	if readWatchCount.Load() == 0 {
 		return nil
 	}
 	info, _ := d.Stat(name) // The open reports the error.
 	log := getReadLog()
 	log.mutex.Lock()
-	w := log.byFile[fileKey{device: info.Device, inode: info.FileID}]
-	if log.mutex.Unlock(); w == nil {
-		return nil
-	}
-	w.updateWatch(func() { w.ownOpenCount++ })
-	return sync.OnceFunc(func() {
-		w.updateWatch(func() {
-			// The access time shows another program's read among the dropped events.
-			w.ownOpenCount--
-			if isMarked, isKnown := w.checkMark(); isKnown && !isMarked && hasUnreadMark(info.AccessTime) {
-				w.noteReadLocked()
-			}
-		})
-	})
+	defer log.mutex.Unlock()
+	return log.byFile[fileKey{device: info.Device, inode: info.FileID}]
 }
 
 func getAccessTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Atim.Nano() }

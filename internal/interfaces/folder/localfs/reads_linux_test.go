@@ -1,6 +1,8 @@
 package localfs
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -63,6 +65,33 @@ func TestReadOfAProgramDuringAnOwnReadCounts(t *testing.T) {
 	readAsProgram(t, path)
 	testutil.RequireNoError(t, file.Close())
 	testutil.RequireEqual(t, saverule.UsageLoaded, watch.GetUsage())
+}
+
+func TestLoadAndSaveDuringOneOwnReadCount(t *testing.T) {
+	saves := map[string]func(path string) error{
+		"in place": func(path string) error { return os.WriteFile(path, []byte("v2"), 0o600) },
+		"by rename": func(path string) error {
+			return errors.Join(os.WriteFile(path+".tmp", []byte("v2"), 0o600), os.Rename(path+".tmp", path))
+		},
+	}
+	for name, save := range saves {
+		for _, expected := range []saverule.Usage{saverule.UsageNone, saverule.UsageLoaded} {
+			t.Run(fmt.Sprint(name, expected), func(t *testing.T) {
+				directory, path := createUnreadFile(t)
+				watch := directory.WatchReads("cut", "cut")
+				defer watch.Close()
+				file, err := directory.OpenFile("cut")
+				testutil.RequireNoError(t, err)
+				if expected == saverule.UsageLoaded {
+					readAsProgram(t, path)
+				}
+				testutil.RequireNoError(t, save(path))
+				_, err = file.ReadAt(make([]byte, 2), 0)
+				testutil.RequireNoError(t, errors.Join(err, file.Close()))
+				testutil.RequireEqual(t, expected, watch.GetUsage())
+			})
+		}
+	}
 }
 
 func TestReadAfterAWriteCountsOnlyIfTheWriteChangedNothing(t *testing.T) {

@@ -9,4 +9,4 @@ func (d *osDirectory) WatchReads(name, finalName string) ReadWatch {
 	return d.pollAccessTime(name, finalName)
 }
 
-func (*osDirectory) beginOwnAccess(string) (endAccess func()) { return nil }
+func (d *osDirectory) openUnobserved(name string) (osFile, error) { return d.openUnwatched(name) }
