@@ -77,3 +77,9 @@ After the fix, seeds 25 to 60 passed with 12 peers and 20 s, among them the two.
 ## Not done
 
 No race ran with delays on the links. A device whose lock was forced sees that only in `log`. A request could probe its arbiters in parallel, to shorten the wait after a partition.
+
+## A holder that saves over a rival
+
+Seed 210 reported a lost save under a lock. Two devices took unconfirmed locks across a partition. One saved after the heal, and the other's request returned 1.7 s later, as the winner.
+Its `put` then replaced the version that it listed, as any `put` does. That is what a holder who opens the file after `lock` would do, so the check was wrong.
+The workload now records the version that each holder lists and saves over, and only that one may be gone.

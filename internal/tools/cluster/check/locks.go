@@ -155,8 +155,8 @@ func (g *actionGroup) checkSavesSurvive() {
 		}
 	}
 	for _, save := range g.listSuccessful(history.ActionSaveLocked) {
-		if !g.hasFinalValue(save.SHA256) {
-			g.rejectAction(Locks, save, "is in no file at the end, although each peer saved only after it was given the lock")
+		if !g.hasFinalValue(save.SHA256) && !g.wasReplacedByHolder(save) {
+			g.rejectAction(Locks, save, "is in no file at the end, and no later holder of the lock had listed it")
 		}
 	}
 	for _, save := range g.listEditorSaves() {
@@ -164,6 +164,13 @@ func (g *actionGroup) checkSavesSurvive() {
 			g.rejectAction(Locks, save, fmt.Sprintf("added the edit %s, which is in no file at the end", save.Ref))
 		}
 	}
+}
+
+// wasReplacedByHolder reports that a peer which was given the lock too has listed save, and then saved over it.
+func (g *actionGroup) wasReplacedByHolder(save *history.Action) bool {
+	return save.Ref != "" && slices.ContainsFunc(g.actions, func(other *history.Action) bool {
+		return other.Kind == history.ActionSaveLocked && other.ReplacedRef == save.Ref && mayHaveRun(other)
+	})
 }
 
 // mayBeReplacedWithNotice reports a save without the edit whose peer could not observe the reads before it, and whose

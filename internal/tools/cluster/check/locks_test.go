@@ -43,6 +43,12 @@ func TestLocksAndStaleSaves(t *testing.T) {
 			r.addAction(history.ActionScanLocal, 1, "").Edits = []string{"kept"}
 		}
 	}
+	replaceLockedSave := func(listedRef string) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			r.addAction(history.ActionSaveLocked, 0, "b").Ref = "first"
+			r.addAction(history.ActionSaveLocked, 1, "a").ReplacedRef = listedRef
+		}
+	}
 	files, secondWins := map[int]string{0: "a", 1: "a"}, history.Lock{Holder: 1, Losers: []int{0}}
 	runActionScenarios(t, schedule.FeatureLocks, []int{0, 1}, history.ActionSaveLocked, history.ActionScanLocal, []actionScenario{
 		{"lock after an unlock", "", func(r *actionRecorder) {
@@ -59,6 +65,8 @@ func TestLocksAndStaleSaves(t *testing.T) {
 		{"loser is not told", Locks, lockAcrossPartition(true, history.Lock{Holder: 1}, history.Lock{Holder: 1}), files},
 		{"unconfirmed lock wins", Locks, lockAcrossPartition(false, secondWins, secondWins), files},
 		{"peers name different holders", Convergence, lockAcrossPartition(true, history.Lock{Holder: 0}, secondWins), files},
+		{"later holder replaces a save that it has listed", "", replaceLockedSave("first"), files},
+		{"later holder has listed another version", Locks, replaceLockedSave("initial"), files},
 		{"save under a lock is lost", Locks, recordNothing, map[int]string{0: "b", 1: "b"}},
 	})
 	// These scenarios record their own audit.

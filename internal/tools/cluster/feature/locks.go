@@ -119,10 +119,21 @@ func (l *locker) unlockFile(ctx context.Context, action *history.Action) error {
 
 func (l *locker) lockAndSave(ctx context.Context, name string) {
 	if l.runAction(ctx, history.ActionLock, name, l.lockFile) == nil {
-		l.recordAction(ctx, history.ActionSaveLocked, name, func(ctx context.Context, action *history.Action) error {
-			return l.putContent(ctx, action, encodeEdits([]string{l.allocateName()}))
-		})
+		l.recordAction(ctx, history.ActionSaveLocked, name, l.replaceListedVersion)
 	}
+}
+
+// replaceListedVersion saves over the version that is listed now, which can be that of a concurrent holder.
+func (l *locker) replaceListedVersion(ctx context.Context, action *history.Action) error {
+	remotePath, content := l.getRemotePath(action.Path), encodeEdits([]string{l.allocateName()})
+	listed, err := l.peer.Client().GetEntry(ctx, remotePath, client.ListOptions{})
+	if err != nil {
+		return err
+	}
+	action.SHA256, action.ReplacedRef = hashBytes(content), listed.Ref
+	saved, err := l.peer.Client().PutFile(ctx, remotePath, bytes.NewReader(content), client.PutOptions{Base: listed.Claim})
+	action.Ref = saved.Ref
+	return err
 }
 
 // encodeEdits starts with a checksum, so that no version is an earlier one with an append.

@@ -5,7 +5,7 @@ const (
 	// ActionLock sets IsConfirmed. ActionUnlock ends the peer's own claim, also one that has lost.
 	ActionLock   ActionKind = "lock"
 	ActionUnlock ActionKind = "unlock"
-	// ActionSaveLocked saves the bytes with SHA256 after the peer was given the lock of Path.
+	// ActionSaveLocked saves the bytes with SHA256 after the peer was given the lock of Path. It sets Ref and ReplacedRef.
 	ActionSaveLocked ActionKind = "save_locked"
 	// ActionListLocks has the project's locks in Locks.
 	ActionListLocks ActionKind = "list_locks"
