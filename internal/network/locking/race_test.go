@@ -67,10 +67,21 @@ func TestAtMostOneDeviceWinsEachRace(t *testing.T) {
 		if len(winners) == 1 {
 			wonCount++
 			requireHolder(t, cluster, path, <-winners)
+		} else {
+			logHolder(t, cluster, path, victim)
 		}
 	}
 	t.Logf("%d of %d races had a winner", wonCount, raceCount)
 	testutil.RequireEqual(t, true, wonCount >= raceCount/2)
+}
+
+// logHolder explains a race without a winner. victim is -1 if no peer was killed.
+func logHolder(t *testing.T, cluster *clustertest.Cluster, path string, victim int) {
+	t.Logf("%s had no winner, and the killed peer was %d", path, victim)
+	for lock, err := range cluster.Peer(0).Client().ListLocks(t.Context(), path) {
+		testutil.RequireNoError(t, err)
+		t.Logf("%s is held by %s, confirmed: %t", path, lock.Device, lock.Confirmed)
+	}
 }
 
 func requireHolder(t *testing.T, cluster *clustertest.Cluster, path, expected string) {
