@@ -265,7 +265,9 @@ func (d *osDirectory) openUnobserved(name string) (osFile, error) {
 	w.updateWatch(func() { w.ownFiles = append(w.ownFiles, file.File) })
 	file.closeWatched = sync.OnceValue(func() error {
 		defer endAccess()
-		w.updateWatch(func() { w.ownFiles = slices.DeleteFunc(w.ownFiles, func(own *os.File) bool { return own == file.File }) })
+		w.updateWatch(func() {
+			w.ownFiles = slices.DeleteFunc(w.ownFiles, func(own *os.File) bool { return own == file.File })
+		})
 		return file.File.Close()
 	})
 	return file, nil
