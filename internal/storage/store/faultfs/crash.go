@@ -53,11 +53,11 @@ func (c *crash) cloneNode(original *node) *node {
 	if c.mode != CrashProcess {
 		clone.data = c.selectData(original)
 		clone.children = c.cloneChildren(c.selectChildren(original))
-		clone.durableData, clone.durableChildren = bytes.Clone(clone.data), maps.Clone(clone.children)
+		clone.durableData, clone.durableChildren = clone.data, maps.Clone(clone.children)
 		return clone
 	}
 	clone.data, clone.durableData = bytes.Clone(original.data), bytes.Clone(original.durableData)
-	clone.unsyncedWrites = slices.Clone(original.unsyncedWrites)
+	clone.unsyncedWrites, clone.hasSeparateCopy = slices.Clone(original.unsyncedWrites), true
 	clone.children, clone.durableChildren = c.cloneChildren(original.children), c.cloneChildren(original.durableChildren)
 	for _, change := range original.unsyncedChanges {
 		change.added = c.cloneNode(change.added)

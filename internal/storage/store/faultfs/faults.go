@@ -119,7 +119,8 @@ func (f *FS) ReadFile(name string) (data []byte, err error) {
 func (f *FS) EditFile(name string, edit func(data []byte) []byte) error {
 	return f.visitNode(name, func(target *node) {
 		target.data = edit(target.data)
-		target.durableData, target.unsyncedWrites = bytes.Clone(target.data), nil
+		target.durableData, target.unsyncedWrites = target.data, nil
+		target.hasSeparateCopy = false
 	})
 }
 

@@ -93,6 +93,8 @@ func (f *file) Sync() error {
 	return f.runOperation(OperationSync, 0, 0, func(injected error) error {
 		if injected == nil {
 			f.node.makeDurable()
+		} else {
+			f.node.separateDurableData()
 		}
 		f.node.unsyncedWrites = nil
 		return injected

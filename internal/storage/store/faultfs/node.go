@@ -1,11 +1,16 @@
 package faultfs
 
-import "maps"
+import (
+	"bytes"
+	"maps"
+)
 
 // node is a file or a directory, with its current state, its durable state and the changes between them.
 type node struct {
 	data, durableData []byte
-	unsyncedWrites    []dataWrite
+	// Until hasSeparateCopy is set, durableData is a prefix of data, and the unsynced writes are the rest.
+	hasSeparateCopy bool
+	unsyncedWrites  []dataWrite
 
 	children, durableChildren map[string]*node // nil for a file
 	unsyncedChanges           []entryChange
@@ -24,6 +29,13 @@ type entryChange struct {
 
 func newDirectory() *node {
 	return &node{children: map[string]*node{}, durableChildren: map[string]*node{}}
+}
+
+// separateDurableData precedes any change after which a sync would not make all of data durable, and any overwrite.
+func (n *node) separateDurableData() {
+	if !n.hasSeparateCopy {
+		n.durableData, n.hasSeparateCopy = bytes.Clone(n.durableData), true
+	}
 }
 
 func (n *node) isDirectory() bool { return n.children != nil }
@@ -50,6 +62,9 @@ func (c entryChange) applyTo(children map[string]*node) {
 
 func (n *node) writeData(write dataWrite) {
 	if len(write.data) > 0 {
+		if write.offset < int64(len(n.durableData)) {
+			n.separateDurableData()
+		}
 		n.data = write.applyTo(n.data)
 		n.unsyncedWrites = append(n.unsyncedWrites, write)
 	}
@@ -62,7 +77,11 @@ func (n *node) changeEntries(change entryChange) {
 
 func (n *node) makeDurable() {
 	for _, write := range n.unsyncedWrites {
-		n.durableData = write.applyTo(n.durableData)
+		if n.hasSeparateCopy {
+			n.durableData = write.applyTo(n.durableData)
+		} else {
+			n.durableData = n.data
+		}
 	}
 	n.durableChildren, n.unsyncedWrites, n.unsyncedChanges = maps.Clone(n.children), nil, nil
 }
