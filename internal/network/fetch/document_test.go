@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
@@ -88,5 +90,31 @@ func TestFollowerReadsADocumentBesideTheFootageOfItsHousehold(t *testing.T) {
 		testutil.RequireNoError(t, follower.Engine.FetchTree(t.Context(), notes, root))
 		t.Log(time.Since(startTime))
 		requireAtMost(t, "time beyond the downlink's", 400*time.Millisecond, time.Since(startTime)-downlinkTime)
+	})
+}
+
+func TestReadersOfADocumentDoNotDelayItsPush(t *testing.T) {
+	const size, uplinkTime = 3_000_000, 3_000_000 * time.Second / homeRate
+	simtest.RunWithChunkSize(t, 5, tree.DefaultMeanChunkSize, func(t *testing.T, mesh *simtest.Mesh) {
+		author, hub, followers := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2:]
+		home := mesh.CreateHousehold(homeRate, author)
+		for _, node := range mesh.Nodes[1:] {
+			mesh.CreateHousehold(fiberRate, node)
+		}
+		project := mesh.CreateProject("film", author, hub)
+		for _, follower := range followers {
+			follower.Subscribe("film", catalog.ModeFollow)
+		}
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		activateProject(mesh, project, author)
+		startTime, root := time.Now(), author.PutFile(project, "document", testutil.GenerateBytes(1, size)).Content.Root
+		mesh.Advance(200 * time.Millisecond)
+		var reads errgroup.Group
+		for _, follower := range followers {
+			reads.Go(func() error { return follower.Engine.FetchTree(t.Context(), project, root) })
+		}
+		testutil.RequireNoError(t, reads.Wait())
+		requireAtMost(t, "time of the reads", 2*uplinkTime, time.Since(startTime))
+		requireAtMost(t, "bytes from the author", size*11/10, home.SentBytes())
 	})
 }

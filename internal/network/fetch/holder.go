@@ -34,6 +34,8 @@ type holder struct {
 	isPreferred bool
 	// A source that seeds the tree withholds takenParts. It has already sent exportedParts.
 	takenParts, exportedParts partSet
+	// delayEndTime is when the last offerDelayed ends.
+	delayEndTime time.Time
 }
 
 // hasUnit reports whether the source has offered a unit, or is presumed to have it, and has not refused it.
@@ -43,7 +45,8 @@ func (h *holder) hasUnit(pending *unit) bool {
 }
 
 func (h *holder) isWithholding(pending *unit) bool {
-	return h.takenParts.contains(pending.getExportIndex()) && h.download.getPriority() != priorityRead
+	isDelayed := pending.partIndex != noPart && time.Now().Before(h.delayEndTime)
+	return isDelayed || (h.takenParts.contains(pending.getExportIndex()) && h.download.getPriority() != priorityRead)
 }
 
 func (h *holder) canSupply(pending *unit) bool {
@@ -196,6 +199,12 @@ func (s *source) handleOffer(watchID uint64, received offer) {
 		h.markReadyLocked()
 		d.updateStallLocked()
 		return
+	case offerDelayed:
+		h.delayEndTime = time.Now().Add(received.delay)
+		s.downloader.runLockedAfter(received.delay, d.refreshLocked)
+		if d.hasReader() {
+			d.linkTransferPeersLocked()
+		}
 	case offerIncomplete:
 		h.isComplete = false
 	case offerTakenByHost:

@@ -99,6 +99,7 @@ func (f *Fetcher) pushEdit(local *claim.Claim, reference claim.Reference, mayBeI
 		f.pusher.LinkTransferPeers(local.Project) // The first hop of its parts should be a fast keeper.
 	case len(body) == 0 || len(body) > push.MaxBodySize || (mayBeInline && IsDelta(body) && len(body) <= MaxInlineSize):
 	case base.Size == 0 || f.localBudget.reserveBytes(f.Self, min(int64(len(body)), maxEditSize), true):
+		f.server.recordPush(key, len(body))
 		f.pusher.PushBody(key.toPushKey(), body)
 	}
 }

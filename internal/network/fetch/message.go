@@ -247,11 +247,14 @@ const (
 	offerReleased
 	// offerTakenByHost is offerTaken with the recipient, a host, to which keepers rarely have a link.
 	offerTakenByHost
+	// offerDelayed precedes offerComplete, and withholds all parts for a time, in which the source pushes them to others.
+	offerDelayed
 )
 
 type offer struct {
 	kind        offerKind
 	host        claim.DeviceID
+	delay       time.Duration
 	partIndexes []int
 }
 
@@ -259,14 +262,18 @@ func (o offer) encode(watchID uint64) []byte {
 	message := append(startMessage(typeOffer, watchID, 1+len(o.host)+2*len(o.partIndexes)), byte(o.kind))
 	if o.kind == offerTakenByHost {
 		message = append(message, o.host[:]...)
+	} else if o.kind == offerDelayed {
+		message = appendUvarints(message, int(o.delay.Milliseconds()))
 	}
 	return appendUvarints(message, o.partIndexes...)
 }
 
 func readOffer(decoder *codec.Decoder) offer {
-	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerTakenByHost)))}
+	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerDelayed)))}
 	if result.kind == offerTakenByHost {
 		result.host = claim.DeviceID(decoder.ReadRef())
+	} else if result.kind == offerDelayed {
+		result.delay = time.Duration(decoder.ReadBounded(maxPushedDelay.Milliseconds())) * time.Millisecond
 	}
 	for decoder.Len() > 0 && len(result.partIndexes) < maxPartCount {
 		result.partIndexes = append(result.partIndexes, int(decoder.ReadBounded(maxPartCount-1)))

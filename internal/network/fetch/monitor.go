@@ -212,11 +212,15 @@ func (c *call) moveUnitsLocked() {
 
 // extendLinksLocked links to further keepers during a long transfer.
 func (c *call) extendLinksLocked() {
-	q, d := c.source.downloader, c.units[0].download
-	if time.Since(d.startTime) < longTransferDuration || time.Since(d.project.transferLinkTime) < push.LeaseInterval {
-		return
+	d := c.units[0].download
+	isBacklog := c.source.link.IsSlow() && !isSmall(d.key.root.Size) && d.getPool().trackedCount >= minBacklogLength
+	if time.Since(d.startTime) >= longTransferDuration && (d.key.root.Size >= minSharedTreeSize || isBacklog) {
+		d.linkTransferPeersLocked()
 	}
-	if d.key.root.Size >= minSharedTreeSize || (c.source.link.IsSlow() && !isSmall(d.key.root.Size) && d.getPool().trackedCount >= minBacklogLength) {
+}
+
+func (d *download) linkTransferPeersLocked() {
+	if q := d.downloader; time.Since(d.project.transferLinkTime) >= push.LeaseInterval {
 		d.project.transferLinkTime = time.Now()
 		q.group.Go(func() { q.pusher.LinkTransferPeers(d.key.project) })
 	}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 
 // The author of a file seeds it: it sends each part to one device outside its household, a fast one if it can, and
 // the others get the part from that device. The other devices of the author's household offer nothing meanwhile.
-// Each restriction ends by itself, so none can prevent a download. Reads are exempt from all.
+// Each restriction ends by itself, so none can prevent a download. Reads are exempt from all but recordPush.
 const (
 	// A part that has been sent is released after spreadFactor times the duration of one copy, within these bounds.
 	// It then has exportGrowthFactor times as many recipients.
@@ -18,6 +19,10 @@ const (
 	minSpreadDelay, maxSpreadDelay = 2 * time.Second, 30 * time.Second
 	exportGrowthFactor             = 3
 	minStuckDuration               = 10 * time.Second
+	// The parts of a pushed document are withheld for pushedDelayFactor times its upload and forwardingDelay, and
+	// for at most maxPushedDelay.
+	pushedDelayFactor               = 2
+	forwardingDelay, maxPushedDelay = 300 * time.Millisecond, 5 * time.Second
 	// A device is faster than another if its announced rate is at least fasterRatio times as high.
 	fasterRatio = 3
 	// assumedUploadRate, in bytes per second, stands for a rate that a device has not announced.
@@ -41,6 +46,23 @@ func (s *environment) getUploadRate(device claim.DeviceID) int64 {
 		return rate
 	}
 	return assumedUploadRate
+}
+
+// recordPush withholds a large body that this device pushes. A second upload would delay it for every keeper, and
+// its requester gets it as early from a forwarder.
+func (s *server) recordPush(key treeKey, bodySize int) {
+	if bodySize <= maxWholeTreeSize {
+		return
+	}
+	duration := pushedDelayFactor * time.Duration(bodySize) * time.Second / time.Duration(s.getUploadRate(s.Self))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.pushEndTimes, func(_ treeKey, endTime time.Time) bool { return time.Now().After(endTime) })
+	precedingDuration := forwardingDelay
+	for _, endTime := range s.pushEndTimes {
+		precedingDuration = max(precedingDuration, time.Until(endTime))
+	}
+	s.pushEndTimes[key] = time.Now().Add(min(precedingDuration+duration, maxPushedDelay))
 }
 
 // isLeftToAuthorLocked reports whether the tree's author is on this LAN, and seeds it to the watcher or its neighbors.

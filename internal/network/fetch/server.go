@@ -30,6 +30,8 @@ type server struct {
 	// isServed has the subscribed projects. A lookup in any other would create state for it.
 	isServed map[claim.ProjectID]bool
 	trees    map[treeKey]*watchedTree
+	// pushEndTimes holds until when recordPush withholds each tree.
+	pushEndTimes map[treeKey]time.Time
 	// unsentBytes counts the replies that are being read or sent. blockedClients wait until it falls.
 	unsentBytes    int
 	blockedClients map[*client]struct{}
@@ -80,7 +82,7 @@ type upload struct {
 
 func newServer(shared *environment) *server {
 	return &server{
-		environment: shared, isServed: map[claim.ProjectID]bool{}, trees: map[treeKey]*watchedTree{},
+		environment: shared, isServed: map[claim.ProjectID]bool{}, trees: map[treeKey]*watchedTree{}, pushEndTimes: map[treeKey]time.Time{},
 		blockedClients: map[*client]struct{}{}, links: map[claim.DeviceID][]Link{},
 		admissionState: admissionState{slotClients: map[*client]struct{}{}, waiters: map[*client]waiter{}},
 	}

@@ -117,6 +117,9 @@ func (w *watcher) queueOfferLocked(isRepeated bool) (queuedCount int) {
 		if isRepeated && current.kind != offerComplete {
 			w.sendOfferLocked(offer{kind: offerIncomplete})
 		}
+		if delay := time.Until(s.pushEndTimes[key]); delay > 0 && w.client.link.IsSlow() {
+			w.sendOfferLocked(offer{kind: offerDelayed, delay: delay})
+		}
 		if isHeld {
 			w.sendOfferLocked(current)
 		}
