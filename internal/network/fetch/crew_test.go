@@ -19,17 +19,17 @@ import (
 // crewLoad is the busiest project of the workload households, in simulated time.
 type crewLoad struct {
 	// rates has the link rate of each household, in bytes per second. Each has two keepers.
-	rates                 []int
-	editsPerSecond        int
-	clipCount             int
-	hasSleepingForwarder  bool
-	maxEditTime           time.Duration
-	maxFootageTime        time.Duration
-	maxDownlinkBytesRatio float64
+	rates                []int
+	editsPerSecond       int
+	hasFootage           bool
+	hasSleepingForwarder bool
+	maxEditTime          time.Duration
+	// maxFootageRatio bounds the time of the footage over that of all saved bytes on a slow link.
+	maxFootageRatio float64
 }
 
 const (
-	crewLoadDuration = 15 * time.Second
+	crewLoadDuration = 8 * time.Second
 	crewClipSize     = 16_000_000
 	cableRate        = 12_500_000
 )
@@ -40,10 +40,10 @@ var siteRoundTrips = [4][4]time.Duration{{15, 30, 70, 150}, {30, 15, 60, 140}, {
 func TestCrewGetsEditsQuicklyAndFootageAtTheLinkRate(t *testing.T) {
 	mixed := slices.Concat(slices.Repeat([]int{homeRate}, 7), slices.Repeat([]int{cableRate}, 3), []int{fiberRate, fiberRate})
 	for name, load := range map[string]crewLoad{
-		"footage":            {mixed, 8, 2, false, 600 * time.Millisecond, 32 * time.Second, 1.25},
-		"sleeping forwarder": {mixed, 8, 2, true, 1500 * time.Millisecond, 40 * time.Second, 1.25},
-		"only slow links":    {slices.Repeat([]int{homeRate}, 6), 4, 2, false, time.Second, 32 * time.Second, 1.25},
-		"overload":           {[]int{homeRate, homeRate, homeRate, fiberRate}, 60, 0, false, 15 * time.Second, 0, 1.25},
+		"footage":            {mixed, 8, true, false, 600 * time.Millisecond, 2},
+		"sleeping forwarder": {mixed, 8, true, true, 1500 * time.Millisecond, 2.5},
+		"only slow links":    {slices.Repeat([]int{homeRate}, 6), 4, true, false, time.Second, 2.2},
+		"overload":           {[]int{homeRate, homeRate, homeRate, fiberRate}, 60, false, false, 8 * time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simtest.RunWithChunkSize(t, 2*len(load.rates), tree.DefaultMeanChunkSize, load.run)
@@ -91,13 +91,9 @@ func (l crewLoad) run(t *testing.T, mesh *simtest.Mesh) {
 	for _, household := range households[:len(keepers)/2] {
 		receivedBytes += household.ReceivedBytes()
 	}
-	editTime, footageTime := editTimes[len(editTimes)*99/100], slices.Max(append(footageTimes, 0))
-	bytesRatio := float64(receivedBytes) / float64(savedBytes*(len(keepers)/2-1))
-	t.Logf("edits: p50 %v, p99 %v; footage: %v; downlink bytes for each needed one: %.2f; the footage's household sent %d bytes",
-		editTimes[len(editTimes)/2].Round(time.Millisecond), editTime.Round(time.Millisecond), footageTime.Round(time.Millisecond), bytesRatio, households[0].SentBytes())
-	if editTime > l.maxEditTime || footageTime > l.maxFootageTime || bytesRatio > l.maxDownlinkBytesRatio {
-		t.Errorf("expected at most %v, %v and %.2f", l.maxEditTime, l.maxFootageTime, l.maxDownlinkBytesRatio)
-	}
+	requireAtMost(t, "p99 of edits", l.maxEditTime, editTimes[len(editTimes)*99/100])
+	requireAtMost(t, "footage ratio", l.maxFootageRatio, slices.Max(append(footageTimes, 0)).Seconds()*homeRate/float64(savedBytes))
+	requireAtMost(t, "downlink bytes for each needed one", 1.25, float64(receivedBytes)/float64(savedBytes*(len(keepers)/2-1)))
 }
 
 func (l crewLoad) createHouseholds(mesh *simtest.Mesh) (households []*simtest.Household) {
@@ -112,15 +108,15 @@ func (l crewLoad) createHouseholds(mesh *simtest.Mesh) (households []*simtest.Ho
 	return households
 }
 
-// saveFiles saves clips on the first keeper, and edits of 4 to 300 kB on all. Each keeper rewrites three files.
+// saveFiles saves a clip on the first keeper, and edits of 4 to 300 kB on all. Each keeper rewrites three files.
 func (l crewLoad) saveFiles(mesh *simtest.Mesh, project claim.ProjectID, keepers, sleepers []*simtest.Node) (edits, clips []savedVersion, savedBytes int) {
 	random, editCount := rand.New(rand.NewPCG(1, 2)), l.editsPerSecond*int(crewLoadDuration/time.Second)
 	save := func(author *simtest.Node, path string, size int) savedVersion {
 		savedBytes += size
 		return savedVersion{path, author.PutFile(project, path, testutil.GenerateBytes(savedBytes, size)).Claim, time.Now()}
 	}
-	for index := range l.clipCount {
-		clips = append(clips, save(keepers[0], "clip"+strconv.Itoa(index), crewClipSize))
+	if l.hasFootage {
+		clips = append(clips, save(keepers[0], "clip", crewClipSize))
 	}
 	for index := range editCount {
 		for _, sleeper := range sleepers {

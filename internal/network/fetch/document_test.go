@@ -88,7 +88,6 @@ func TestFollowerReadsADocumentBesideTheFootageOfItsHousehold(t *testing.T) {
 		mesh.Advance(2 * time.Second)
 		startTime := time.Now()
 		testutil.RequireNoError(t, follower.Engine.FetchTree(t.Context(), notes, root))
-		t.Log(time.Since(startTime))
 		requireAtMost(t, "time beyond the downlink's", 400*time.Millisecond, time.Since(startTime)-downlinkTime)
 	})
 }

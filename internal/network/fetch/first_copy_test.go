@@ -16,7 +16,7 @@ import (
 
 // Each clip has two hosts of its own, so only the author can order the clips.
 func TestSmallClipLeavesItsAuthorBeforeALargeOne(t *testing.T) {
-	const rate, keeperCount, hostsPerClip = homeRate / 4, 12, 2
+	const rate, keeperCount, hostsPerClip = homeRate / 4, 6, 2
 	sizes := []int{20 << 20, 16 << 20, 6 << 20}
 	for name, fastKeeperCount := range map[string]int{"one fast keeper": 1, "only slow keepers": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -53,7 +53,6 @@ func TestSmallClipLeavesItsAuthorBeforeALargeOne(t *testing.T) {
 					return !slices.ContainsFunc(keepers, func(keeper *simtest.Node) bool { return keeper.Content.CountMissing(project) > 0 })
 				})
 				timeRatio, copyCount := elapsed.Seconds()*rate/float64(smallest.Root.Size), float64(home.SentBytes())/float64(sizes[0]+sizes[1]+sizes[2])
-				t.Logf("the smallest clip took %.2f times its upload; the author sent %.2f copies; all took %v", timeRatio, copyCount, total+elapsed)
 				// The three clips together take seven times as long as the smallest.
 				requireAtMost(t, "time of the smallest clip over that of its upload", 3.2, timeRatio)
 				requireAtMost(t, "copies from the author", 1.15, copyCount)

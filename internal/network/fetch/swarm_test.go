@@ -48,10 +48,8 @@ func TestEqualLinksShareFootage(t *testing.T) {
 				totalSize := float64(test.fileCount * test.fileSize)
 				rateShare := totalSize / float64(rate) / time.Since(startTime).Seconds()
 				inbound, outbound := float64(lan.ReceivedBytes())/totalSize, float64(lan.SentBytes())/totalSize
-				t.Logf("%.2f of the link's rate; %.2f copies entered the first household, and %.2f left it", rateShare, inbound, outbound)
-				if rateShare < test.minRateShare || max(inbound, outbound) > test.maxCopyCount {
-					t.Errorf("expected at least %.2f of the rate, and at most %.2f copies", test.minRateShare, test.maxCopyCount)
-				}
+				requireAtMost(t, "time over that of one upload", 1/test.minRateShare, 1/rateShare)
+				requireAtMost(t, "copies on the link of the first household", test.maxCopyCount, max(inbound, outbound))
 			})
 		})
 	}

@@ -20,6 +20,7 @@ func insertBytes(data []byte, offset int, inserted []byte) []byte {
 
 func requireAtMost[Value int64 | float64 | time.Duration](t *testing.T, subject string, limit, actual Value) {
 	t.Helper()
+	t.Logf("%s: %v of at most %v", subject, actual, limit)
 	if actual > limit {
 		t.Fatalf("%s: expected at most %v, actual %v", subject, limit, actual)
 	}
