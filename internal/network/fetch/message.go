@@ -260,9 +260,10 @@ type offer struct {
 
 func (o offer) encode(watchID uint64) []byte {
 	message := append(startMessage(typeOffer, watchID, 1+len(o.host)+2*len(o.partIndexes)), byte(o.kind))
-	if o.kind == offerTakenByHost {
+	switch o.kind {
+	case offerTakenByHost:
 		message = append(message, o.host[:]...)
-	} else if o.kind == offerDelayed {
+	case offerDelayed:
 		message = appendUvarints(message, int(o.delay.Milliseconds()))
 	}
 	return appendUvarints(message, o.partIndexes...)
@@ -270,9 +271,10 @@ func (o offer) encode(watchID uint64) []byte {
 
 func readOffer(decoder *codec.Decoder) offer {
 	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerDelayed)))}
-	if result.kind == offerTakenByHost {
+	switch result.kind {
+	case offerTakenByHost:
 		result.host = claim.DeviceID(decoder.ReadRef())
-	} else if result.kind == offerDelayed {
+	case offerDelayed:
 		result.delay = time.Duration(decoder.ReadBounded(maxPushedDelay.Milliseconds())) * time.Millisecond
 	}
 	for decoder.Len() > 0 && len(result.partIndexes) < maxPartCount {
