@@ -14,7 +14,7 @@ import (
 const (
 	// largePool has a letter for each host of a pool that has groups.
 	largePool = "abcdefghijklmnopqr"
-	groupSize = 14
+	groupSize = 12
 )
 
 // splitHosts returns the hosts that serve the project according to their own catalogs, and the others.

@@ -5,8 +5,9 @@ import "slices"
 const (
 	// MaxUngroupedCount is the number of hosts up to which all of them serve all projects that they accept.
 	MaxUngroupedCount = 16
-	// groupSize is the number of hosts that are chosen for a project in a larger pool.
-	groupSize = 14
+	// groupSize is the number of hosts that are chosen for a project in a larger pool. Each of them stores all of its
+	// claims, and fewer would repair more slowly.
+	groupSize = 12
 	// A group needs minOpenCount open hosts, which belong to spareOpenCount more members than its project has copies.
 	minOpenCount   = 7
 	spareOpenCount = 2

@@ -33,13 +33,13 @@ func TestGroupHasTheFirstHostsOfDifferentMembersAndNearbyFastOnes(t *testing.T) 
 	testutil.RequireEqual(t, 32, len(listChosen(newApplicants(40, ofOneMember), 16)))
 
 	inPairs := newApplicants(40, func(index int) Applicant { return Applicant{Member: fmt.Sprint(index / 2)} })
-	testutil.RequireEqual(t, []int{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26}, listChosen(inPairs, 3))
+	testutil.RequireEqual(t, []int{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22}, listChosen(inPairs, 3))
 
 	mostlySlow := newApplicants(60, func(index int) Applicant { return Applicant{fmt.Sprint(index), LinkSlow} })
 	for _, index := range []int{3, 20, 50} {
 		mostlySlow[index].Link = LinkFast
 	}
-	testutil.RequireEqual(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 20}, listChosen(mostlySlow, 3))
+	testutil.RequireEqual(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 20}, listChosen(mostlySlow, 3))
 }
 
 func TestFootagePrefersFastHostsWhileTheyHaveRoom(t *testing.T) {
