@@ -53,7 +53,10 @@ func (t *sequenceTable) addRange(request fetch.RangeRequest) (precedingBytes int
 	start := streamPosition{request.Root.Ref, request.Offset}
 	precedingBytes, _ = t.lengths.Peek(start)
 	t.lengths.Remove(start)
-	t.lengths.Add(streamPosition{request.Root.Ref, request.Offset + request.Length}, precedingBytes+request.Length)
+	// A program that only probes a clip reads its header, and often a little more.
+	if isHeader := request.Offset == 0 && request.Length <= fetch.MaxSeekSize; !isHeader {
+		t.lengths.Add(streamPosition{request.Root.Ref, request.Offset + request.Length}, precedingBytes+request.Length)
+	}
 	return precedingBytes
 }
 

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/mount"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
 )
 
 // The tests of the writable mount are the conformance tests of every adapter. adapterVariable selects one.
@@ -76,7 +77,8 @@ const guestVariable, exitCodeLabel = "PMESH_TEST_IN_GUEST", "exit code in the gu
 // TestMain runs the tests of NFS in a kernel of their own, because that of a container or a virtual machine often has no client.
 func TestMain(m *testing.M) {
 	if !isAdapter(adapterNFS) || os.Getenv(guestVariable) != "" {
-		os.Exit(m.Run())
+		clustertest.Main(m)
+		return
 	}
 	if err := runInGuest(); err != nil {
 		fmt.Println(err)

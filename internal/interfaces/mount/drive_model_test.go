@@ -36,11 +36,15 @@ type modelOperation struct {
 
 // modelRun compares the drive with a plain directory.
 type modelRun struct {
-	*testDrive
+	t             *testing.T
 	random        *rand.Rand
 	actual, plain modelTree
 	// steps describes the operations so far.
 	steps []string
+}
+
+func newModelRun(t *testing.T, seed uint64, root string) *modelRun {
+	return &modelRun{t: t, random: rand.New(rand.NewPCG(seed, 0)), actual: modelTree{root: root}, plain: modelTree{root: t.TempDir()}}
 }
 
 func (r *modelRun) generatePath() (path string) {
@@ -196,17 +200,17 @@ func (r *modelRun) closeFiles() {
 	}
 }
 
-func (r *modelRun) disturbDrive() {
+func (r *modelRun) disturbDrive(d *testDrive) {
 	switch choice := r.random.IntN(8); choice {
 	case 0, 1:
-		r.steps, r.Server = append(r.steps, "restart the peer"), r.Restart()
+		r.steps, d.Server = append(r.steps, "restart the peer"), d.Restart()
 	case 2:
 		r.closeFiles()
-		r.remount()
-		r.steps, r.actual.root = append(r.steps, "remount"), r.film
+		d.remount()
+		r.steps, r.actual.root = append(r.steps, "remount"), d.film
 	case 3:
 		isPaused := r.random.IntN(2) == 0
-		_, err := r.UpdateNetworkSettings(r.t.Context(), apitype.NetworkUpdate{Paused: &isPaused})
+		_, err := d.UpdateNetworkSettings(r.t.Context(), apitype.NetworkUpdate{Paused: &isPaused})
 		testutil.RequireNoError(r.t, err)
 	default:
 		// The pauses end within and after each of the delays of the publisher.
@@ -220,21 +224,21 @@ func TestRandomOperationsMatchAPlainDirectory(t *testing.T) {
 	for seed := range uint64(testutil.SelectSize(4, 48)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			d, other := startDrive(t)
-			r := &modelRun{testDrive: d, random: rand.New(rand.NewPCG(seed, 0)), actual: modelTree{root: d.film}, plain: modelTree{root: t.TempDir()}}
+			r := newModelRun(t, seed, d.film)
 			defer r.closeFiles()
 			for range 25 {
 				for range r.random.IntN(60) {
 					r.applyOperation(r.generateOperation())
 				}
-				r.disturbDrive()
-				testutil.RequireNoError(t, r.compareTrees(r.film, false))
+				r.disturbDrive(d)
+				testutil.RequireNoError(t, r.compareTrees(d.film, false))
 			}
 			r.closeFiles()
-			_, err := r.UpdateNetworkSettings(t.Context(), apitype.NetworkUpdate{Paused: new(false)})
+			_, err := d.UpdateNetworkSettings(t.Context(), apitype.NetworkUpdate{Paused: new(false)})
 			testutil.RequireNoError(t, err)
 			published, _ := startMount(t, other, mount.Options{IsWritable: !isAdapter(""), Timeout: longTimeout})
 			testutil.WaitUntil(t, func() error { return r.compareTrees(published, true) })
-			testutil.RequireNoError(t, r.compareTrees(r.film, false))
+			testutil.RequireNoError(t, r.compareTrees(d.film, false))
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/mount"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -140,12 +142,20 @@ func TestSavePatternsKeepThePermanode(t *testing.T) {
 	}
 	testutil.RequireEqual(t, 0, countVersions(t, other, "rename.prj.tmp"))
 
-	expected := d.WriteFile("film/scene.blend", "first")
-	d.writeLocal("scene.blend.tmp", "second")
-	d.renameLocal("scene.blend", "scene.blend1")
-	d.renameLocal("scene.blend.tmp", "scene.blend")
-	testutil.RequireEqual(t, expected.Permanode, waitForPublished(t, other, "scene.blend", "second").Permanode)
-	waitForPublished(t, other, "scene.blend1", "first")
+	// Two renames that are further apart than AbsenceDelay are no save, so a stalled machine has to try again.
+	for attempt := 0; ; attempt++ {
+		name := fmt.Sprintf("scene%d.blend", attempt)
+		expected := d.WriteFile("film/"+name, "first")
+		d.writeLocal(name+".tmp", "second")
+		startTime := time.Now()
+		d.renameLocal(name, name+"1")
+		d.renameLocal(name+".tmp", name)
+		if time.Since(startTime) < saverule.AbsenceDelay {
+			testutil.RequireEqual(t, expected.Permanode, waitForPublished(t, other, name, "second").Permanode)
+			waitForPublished(t, other, name+"1", "first")
+			return
+		}
+	}
 }
 
 func TestMovesKeepThePermanode(t *testing.T) {
