@@ -51,10 +51,10 @@ func startOnDisk(t *testing.T, nodeCount int, disk *faultfs.FS) *adapter {
 	return a
 }
 
-func (a *adapter) attach() {
+func (a *adapter) attach(handles ...drive.Handle) {
 	bundles := bundleview.New(a.node.Namespace(), a.node.Content(), a.node.Retention())
 	a.core = drive.Open(drive.Options{Peer: a.node.Peer, Bundles: bundles, FS: a.node.FS(), Logger: a.node.Options.Logger})
-	a.connect()
+	a.connect(handles...)
 }
 
 func (a *adapter) connect(handles ...drive.Handle) {
@@ -64,12 +64,12 @@ func (a *adapter) connect(handles ...drive.Handle) {
 	testutil.RequireNoError(a.t, a.client.Call("Drive.Attach", drive.AttachRequest{Version: drive.ProtocolVersion, IdleTimeout: time.Minute, Handles: handles}, nil))
 }
 
-func (a *adapter) restartOn(disk *faultfs.FS) {
+func (a *adapter) restartOn(disk *faultfs.FS, handles ...drive.Handle) {
 	a.core.Close()
 	a.node.Stop()
 	a.node.Options.FS = disk
 	a.node.Start()
-	a.attach()
+	a.attach(handles...)
 }
 
 func call[Argument any](a *adapter, method string, argument Argument) {
@@ -210,6 +210,51 @@ func TestPowerLossAtEachStepKeepsSyncedBytesAndPublishesNoPart(t *testing.T) {
 	}
 }
 
+// cloneAfterClaim gets the disk as a kill leaves it between the claim that gives path versionCount versions and its record.
+func (a *adapter) cloneAfterClaim(disk *faultfs.FS, path string, versionCount int) *atomic.Pointer[faultfs.FS] {
+	var killed atomic.Pointer[faultfs.FS]
+	disk.SetInjector(func(operation faultfs.Operation) error {
+		if strings.Contains(operation.Path, "drive/journal") && operation.IsMutation() && killed.Load() == nil {
+			if versions, _ := a.node.Namespace().ListHistory(a.t.Context(), a.project, path); len(versions) == versionCount {
+				killed.Store(disk.CloneAfterCrash(faultfs.CrashProcess, 0))
+			}
+		}
+		return nil
+	})
+	return &killed
+}
+
+func TestOpenFileKeepsItsNameThroughAKillAfterItsClaim(t *testing.T) {
+	for _, name := range []string{"cut", "a.fcpbundle/cut"} {
+		t.Run(name, func(t *testing.T) {
+			const readerID = 100
+			disk := faultfs.New()
+			a := startOnDisk(t, 1, disk)
+			unit, _, isMember := strings.Cut(name, "/")
+			if isMember {
+				call(a, "MakeDirectory", "film/"+unit)
+			}
+			a.saveFile(name, "original")
+			a.waitUntilPublished()
+			versions, err := a.node.Namespace().ListHistory(t.Context(), a.project, unit)
+			testutil.RequireNoError(t, err)
+			killed := a.cloneAfterClaim(disk, unit, len(versions)+1)
+			writerID := a.createFile(name)
+			testutil.RequireNoError(t, a.writeAt(writerID, "first", 0))
+			var opened drive.OpenResult
+			testutil.RequireNoError(t, a.client.Call("Drive.Open", drive.OpenRequest{Target: drive.Target{Path: "film/" + name}, HandleID: readerID}, &opened))
+			call(a, "Release", writerID)
+			a.waitUntilPublished()
+			disk.SetInjector(func(faultfs.Operation) error { return nil })
+			a.restartOn(killed.Load(), drive.Handle{ID: readerID, FileID: opened.FileID})
+			a.saveFile(name, "second")
+			var actual []byte
+			testutil.RequireNoError(t, a.client.Call("Drive.Read", drive.ReadRequest{HandleID: readerID, Length: 100}, &actual))
+			testutil.RequireEqual(t, "second", string(actual))
+		})
+	}
+}
+
 func TestKillAfterAClaimPublishesNoChangeAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		change       func(a *adapter)
@@ -230,16 +275,7 @@ func TestKillAfterAClaimPublishesNoChangeAgain(t *testing.T) {
 			disk := faultfs.New()
 			a := startOnDisk(t, 1, disk)
 			a.node.PutFile(a.project, "cut", []byte("first"))
-			// The first change of the journal after the claim is its record.
-			var killed atomic.Pointer[faultfs.FS]
-			disk.SetInjector(func(operation faultfs.Operation) error {
-				if strings.Contains(operation.Path, "drive/journal") && operation.IsMutation() && killed.Load() == nil {
-					if versions, _ := a.node.Namespace().ListHistory(t.Context(), a.project, test.path); len(versions) == test.versionCount {
-						killed.Store(disk.CloneAfterCrash(faultfs.CrashProcess, 0))
-					}
-				}
-				return nil
-			})
+			killed := a.cloneAfterClaim(disk, test.path, test.versionCount)
 			test.change(a)
 			a.waitUntilPublished()
 			expected, err := a.node.Namespace().ListEntries(t.Context(), a.project, "", namespace.ListOptions{})

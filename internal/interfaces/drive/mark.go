@@ -189,10 +189,29 @@ func (d *Drive) applyPublicationLocked(s *slot, found publication) {
 			d.removeSlotLocked(next)
 		} else if next.file != nil && !isTransient(next) {
 			d.markCoveredLocked(next.file)
+			d.adoptResultLocked(next, found.result)
 		}
 	}
 	for _, member := range f.listMemberSlots() {
 		d.settleSlotLocked(member)
+	}
+}
+
+// adoptResultLocked makes the file of s stand for result, or for its member of that, if it has the file's state. A
+// program that has the file open then still shares it with those that open its name.
+func (d *Drive) adoptResultLocked(s *slot, result version) {
+	f := s.file
+	if s.directory.bundle != nil {
+		manifest, _ := d.readManifest(f.Project, result) // A restored store may lack it.
+		member, _ := manifest.FindMember(s.getPath())
+		result = result.getMember(member.Path, member.Content)
+	}
+	root := result.Content.Root
+	if f.IsDirectory || f.Header == headerDatabase || isSidecar(s) || root.Size != f.Size || result.Content != f.getContent(root) {
+		return
+	}
+	if isComplete, _ := d.peer.Content().IsComplete(f.Project, root); isComplete { // After an error, f keeps its own bytes.
+		d.markPublishedLocked(f, result)
 	}
 }
 
