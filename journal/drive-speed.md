@@ -29,8 +29,7 @@ The limit counts seven round trips of slow start for 5.5 MB, because a chunk is 
 
 Only a seek travels like an edit. Playback in that class would compete with the saves of others.
 
-**A later change of the link controller took the first frame to 1.15-1.6 s.** It takes the rate during TCP's slow start for the path's capacity, 1.7 MB/s in one trace,
-and then paces at 4 to 5 MB/s. A first correction did not end that on this link.
+A later link controller took the rate of TCP's slow start for the path's capacity, and the first frame to 1.15-1.6 s. Since its correction that takes 0.43-0.47 s.
 
 ## The other reads
 
@@ -41,6 +40,8 @@ and then paces at 4 to 5 MB/s. A first correction did not end that on this link.
 | Received for `ffprobe` | 9.1-14.6 MB | 12.7 MB | 7.4-8.8 MB | 4 chunks, or 8 MB |
 
 Delaying the peer's read-ahead until 4 MiB had been read gave 7.0 MB. It was withdrawn, because a player's small sequential ranges then got none.
+The kernel's read-ahead behind the first frame made the second request, which the peer took for playback. Now a first range at offset 0 starts no sequence. That took `ffprobe` from 14-18 MB to 8.2 MB,
+and left the read of the whole clip at 17-18 s.
 
 ## Writes
 
@@ -57,8 +58,21 @@ disk from 3.6 GB to 0.24 GB, and one run from 40 s to 34 s.
 On ext4, both programs spend much of their time creating files. On tmpfs the drive's cost shows: five requests to the peer for each file. In the peer's profile no part exceeds
 a fifth: lookups of absent names, the journal, the growth of each request's stack, and the socket.
 
+### Second pass
+
+One run of each build on five cores of their own and tmpfs, beside a load over 200. The three changes were made together, but each shows in another column.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A file that is created for writing only bypasses the kernel's cache, which also ends the splitting of unaligned writes | `cp` returns | 3.5 s | 2.6 s |
+| | `ffmpeg -c copy` returns | 7.7 s | 3.8 s |
+| A large file is stored during its delay | From the close to the claim | 2.4-2.6 s | 1.5 s |
+| A request runs on the goroutine that has read it, and another reads on after 1 ms | `tar`, with the reported close as a sixth request for each file | 26 s | 22 s |
+
+A goroutine for each request spent 15% of the peer's time on growing its stack. What remains for `tar` is about 0.35 ms for each request, which passes through the kernel, the mount and the peer.
+
 ## Next steps
 
-1. End the false capacity in the link controller.
-2. Store a large file during its delay, or while it is written in order. It is copied to the overlay and then to the store.
-3. Keep small files in the journal, and let the mount answer a lookup of an absent name from a listing.
+1. Store a large file while it is written in order. It is copied to the overlay and then to the store.
+2. Send fewer requests for a small file: answer a lookup of an absent name from a listing, and join the mtime with the close. Keep its bytes in the journal.
+3. One sequential reader gets 62 to 67 MB/s of the link's 125. The cause is not known; the link's emulation shares the five cores.

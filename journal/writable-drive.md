@@ -60,18 +60,35 @@ The cost is that stamping metadata into a large remote clip blocks the program f
 
 The kernel sends RELEASE after `close` has returned. `wait` and `unlock` now cover, for up to 2 s, each changed file that is open and has had no write since they began.
 That is a bound, not a proof. A request in FLUSH cannot tell the last close from a shell's first. A lease or a `statfs` on the own mount would be exact, but a process
-that is killed in a request to itself never ends. For the same reason a mount that is killed in that instant leaves the file as interrupted.
+that is killed in a request to itself never ends.
+
+A mount that was killed in that instant left an acknowledged save unpublished, and `mixed` hid that by touching such files.
+
+| Option | Result |
+| --- | --- |
+| Finish the file in FLUSH | Rejected on paper. It publishes the empty file of `cmd > file`, and each part that a child writes. |
+| A synchronous RELEASE | The kernel has it only for mounts of block devices. |
+| A second process keeps `/dev/fuse`, and reads the pending RELEASE after a kill | Not built. A request that the mount has read is lost all the same. |
+| FLUSH journals a *reported close*, which matters only if the session ends before the RELEASE | Chosen. |
+
+Only the opener's close after a write is reported. A later write cancels the report, and so does the mount after 2 s without a RELEASE. At the end of the session the peer
+looks in `/proc` for a descriptor or mapping of the inode, which tells a duplicate's close from the last. What remains is a duplicate's close within 2 s of the end of both
+the mount and the program. The slot stays until the next attach, so a wrong decision loses no later write. A file that a writer has opened again, but not changed, is complete too.
+
+The cost is one request for each written file, and a close that waits for a peer that is down. The checksum moved from the release into the close, so it now
+follows appending writes instead of reading the file again. A file that was only created or truncated reports no close. Neither do WinFsp and macFUSE.
 
 ## Checks
 
 | Check | Result |
 | --- | --- |
 | `TestRandomOperationsMatchAPlainDirectory`, with restarts, remounts and pauses | 48 seeds pass; 4 run by default |
+| The same on processes, with SIGKILL of the peer and the mount, a full ext4 disk and pauses | 24 seeds pass; 1 runs by default. Repeats of that one found the last bug below. |
 | A simulated power cut at each change of the disk | Passes; 30 sampled states run by default |
 | `fio --verify`, with `psync` and `mmap` | No error; the other peer has equal files |
 | `fsx`, pjdfstest, Blender and melt | See [the adapters](drive-adapters.md#checks) |
 | ffmpeg, rsync, git (`commit`, `gc`, `fsck`), sqlite3 in four journal modes | Work, and are tests |
-| The workload `mixed`, 10 peers for 40 s, of which two save documents and bundles through drives whose mounts are killed | Seeds 2, 5 and 7 to 10 pass. Seeds 2 and 5 first failed with one unpublished save each, probably because the mount was killed before the kernel had reported the close. The workload now accepts the files that `status` names, as a user would. |
+| The workload `mixed`, 10 peers for 40 s, of which two save documents and bundles through drives whose mounts are killed | Seeds 2, 5 and 7 to 10 pass. It touches only a file whose save has returned an error. |
 
 Sending the data of a write unencoded took `cp` of 512 MiB from 3.4-5.2 s with gob to 1.4 s, on a loaded machine. [Drive speed](drive-speed.md) has the present times.
 
@@ -89,6 +106,7 @@ Sending the data of a write unencoded took `cp` of 512 MiB from 3.4-5.2 s with g
 - A change of 9 bytes in a bundle larger than the disk made the publisher fill the disk. Such a change is now refused.
 - A query applied a stored log of another version of its database, and the drive published the result. That log no longer opens.
 - 4 of 60 mounts failed at the start. The server sent status 101 before it took over the connection, so its background read could take the first byte.
+- After a kill between a claim and its record, the name got another identity than the open file, whose reader then missed later writes. 2 of 20 runs with real kills hit that.
 
 Most of these lie where the overlay meets another command. The model test has no such commands, and scripts of a second author found them.
 
@@ -96,5 +114,5 @@ Most of these lie where the overlay meets another command. The model test has no
 
 1. Publish a partial change without fetching and chunking the whole base. Chunk from the last boundary before each extent until the boundaries agree again.
 2. Run the adapters on macOS and Windows.
-3. Prunes, purges, conflicts and a full disk in the model test.
+3. Prunes, purges and conflicts in the model test.
 4. Small files: see [where the time goes](drive-speed.md).
