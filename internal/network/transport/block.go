@@ -62,6 +62,7 @@ const (
 	ackBulkBit = 1 << iota
 	ackSaturatedBit
 	ackFullBit
+	ackReturnLossBit
 	ackRateUnit = 1 << 10
 )
 
@@ -74,7 +75,9 @@ func selectBit(isSet bool, bit byte) byte {
 
 func encodeBlockAck(class Class, ack uplink.Ack) []byte {
 	status := ack.Downlink
-	payload := append(make([]byte, 0, 32), selectBit(class == ClassBulk, ackBulkBit)|selectBit(status.IsSaturated, ackSaturatedBit)|selectBit(status.IsFull, ackFullBit))
+	bits := selectBit(class == ClassBulk, ackBulkBit) | selectBit(ack.HasReturnLoss, ackReturnLossBit)
+	bits |= selectBit(status.IsSaturated, ackSaturatedBit) | selectBit(status.IsFull, ackFullBit)
+	payload := append(make([]byte, 0, 32), bits)
 	for _, value := range [...]int64{
 		ack.BlockCount, ack.Clock.Microseconds(), ack.HoldTime.Microseconds(),
 		int64(status.SourceCount), status.Rate / ackRateUnit, status.RecentRate / ackRateUnit, status.PauseDelay.Microseconds(),
@@ -91,6 +94,7 @@ func decodeBlockAck(payload []byte) (class Class, ack uplink.Ack, err error) {
 		class = ClassBulk
 	}
 	ack = uplink.Ack{BlockCount: decoder.ReadBounded(1 << 50), Clock: readMicroseconds(decoder), HoldTime: readMicroseconds(decoder)}
+	ack.HasReturnLoss = bits&ackReturnLossBit != 0
 	ack.Downlink = uplink.DownlinkStatus{
 		SourceCount: int(decoder.ReadBounded(1 << 20)), Rate: decoder.ReadBounded(1<<32) * ackRateUnit, RecentRate: decoder.ReadBounded(1<<32) * ackRateUnit,
 		PauseDelay: readMicroseconds(decoder), IsSaturated: bits&ackSaturatedBit != 0, IsFull: bits&ackFullBit != 0,

@@ -178,6 +178,7 @@ func (r *contentReceiver) appendAck(frames []frame) []frame {
 	}
 	r.ackedCount = r.blockCount
 	ack := uplink.Ack{BlockCount: r.blockCount, Clock: time.Since(r.link.openTime), HoldTime: time.Since(r.blockTime), Downlink: r.downlinkStatus}
+	ack.HasReturnLoss = r.link.socket.HasHeavyLoss()
 	return append(frames, frame{kind: frameBlockAck, payload: encodeBlockAck(r.class, ack)})
 }
 
@@ -186,13 +187,14 @@ func (l *Link) handleBlockAck(payload []byte) error {
 	if err != nil {
 		return err
 	}
+	l.hasRemoteLoss.Store(ack.HasReturnLoss)
 	socket := l.socket
 	if conn := l.bulkConn.Load(); class == ClassBulk && conn != nil {
 		socket = p2phost.GetSocket(*conn)
 	}
 	// Bulk blocks on the link's own connection delay its edits, so they get no allowance for the send buffer.
 	if l.IsSlow() {
-		info := socket.ReadTCPInfo()
+		info := socket.AdaptToLoss()
 		if ack.LossCount, ack.SendWindow = info.LossCount, info.SendWindow; class == ClassEdit || socket != l.socket {
 			ack.KernelRoundTrip = info.RoundTrip
 		}

@@ -126,7 +126,8 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 }
 
 // tuneSocket keeps TCP from holding back what the scheduler has released, and from sending it faster than the path
-// carries it. While bulk data loses packets, its TCP connection keeps its own limits.
+// carries it. While bulk data loses packets, its TCP connection keeps its own limits, unless the other direction loses
+// as many: this traffic is then not the cause, and BBR's estimate would decay to nothing.
 func (s *contentSender) tuneSocket(class Class) {
 	isDue := time.Since(s.tuneTime) >= tuneInterval
 	if !isDue && s.pathCapacity == 0 {
@@ -141,8 +142,9 @@ func (s *contentSender) tuneSocket(class Class) {
 		s.pathCapacity = status.PathCapacity
 		socket.SetMaxRate(uplink.GetMaxSocketRate(status.PathCapacity))
 	}
-	needsReset := class == ClassEdit || !status.IsLossy
-	if isPostponed := needsReset && socket.ResetRateEstimate(); !isPostponed {
+	hasRandomLoss := socket.HasHeavyLoss() && s.link.hasRemoteLoss.Load()
+	needsReset := class == ClassEdit || !status.IsLossy || hasRandomLoss
+	if isPostponed := needsReset && socket.ResetRateEstimate(hasRandomLoss); !isPostponed {
 		s.tuneTime = time.Now()
 	}
 }

@@ -74,8 +74,10 @@ type Link struct {
 	isBulkRequested, hasBulkStream atomic.Bool
 	source                         *uplink.Source
 	// bulkConn is nil unless the bulk stream has a connection of its own.
-	bulkConn  atomic.Pointer[network.Conn]
-	callCount atomic.Int64
+	bulkConn atomic.Pointer[network.Conn]
+	// hasRemoteLoss is set while the remote's acknowledgments report heavy loss in its direction.
+	hasRemoteLoss atomic.Bool
+	callCount     atomic.Int64
 	// The next three are durations.
 	roundTrip, minRoundTrip, clockOffset atomic.Int64
 	// The next four are nanoseconds since the link opened.
@@ -125,6 +127,7 @@ func newLink(h *handshake) *Link {
 	l.clockOffset.Store(int64(h.clockOffset))
 	if l.IsSlow() {
 		l.socket.PrepareForWAN()
+		l.socket.AdaptToLoss()
 	}
 	l.control, l.controlReceiver = controlSender{link: l, stream: h.stream}, controlReceiver{link: l}
 	for _, class := range contentClasses {
@@ -171,6 +174,7 @@ func (t *Transport) startLink(h *handshake) *Link {
 
 func (t *Transport) handleNewLink(link *Link) {
 	t.sweeper.requestSweep()
+	t.falseAlarms.recordNewLink(link)
 	link.announceReceiveWindow()
 	for _, other := range t.links.listLinksOf(link.remote) {
 		if other != link {

@@ -53,6 +53,9 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 	l.liveness.receivedBytes = receivedBytes
 	l.sampleBacklog()
 	l.updatePath()
+	if l.IsSlow() && (newBytes > 0 || l.control.isUnacknowledged()) {
+		l.socket.AdaptToLoss()
+	}
 
 	// The sender must also hear from us while we cannot count its bytes: they are part of a frame
 	// that is still arriving, or the session is slow to take them.
@@ -96,7 +99,8 @@ func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) 
 	if edits.IsLossy || bulk.IsLossy {
 		limit += lossySilentSweeps
 	}
-	if l.liveness.silentSweepCount > limit {
+	if limit += l.transport.falseAlarms.countExtraSweeps(); l.liveness.silentSweepCount > limit {
+		l.transport.falseAlarms.recordTimeout(l)
 		l.Close(fmt.Errorf("%w for %s", errNoResponse, time.Duration(limit)*interval))
 	}
 	return isWaiting

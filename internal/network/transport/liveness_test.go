@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -195,4 +196,23 @@ func TestRestartBehindSilentLinkIsNotAClone(t *testing.T) {
 	waitUntilClosed(t, staleLink)
 	requireDelivery(t, link, neighbor)
 	testutil.RequireIdentical(t, "clone count", 0, len(neighbor.ListClonedDevices()))
+}
+
+func TestFalseAlarmLengthensTheTimeoutForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var alarms falseAlarms
+		slow, dead, restarted := &Link{remoteInstance: 1}, &Link{remoteInstance: 2}, &Link{remoteInstance: 3}
+		alarms.recordTimeout(dead)
+		alarms.recordNewLink(restarted)
+		time.Sleep(falseAlarmDelay + time.Second)
+		alarms.recordNewLink(dead)
+		testutil.RequireIdentical(t, "after a restart and an outage", 0, alarms.countExtraSweeps())
+		for range 10 {
+			alarms.recordTimeout(slow)
+			alarms.recordNewLink(slow)
+		}
+		testutil.RequireIdentical(t, "after false alarms", maxFalseAlarmSweeps, alarms.countExtraSweeps())
+		time.Sleep(5 * falseAlarmHalfLife)
+		testutil.RequireIdentical(t, "later", 0, alarms.countExtraSweeps())
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
@@ -23,9 +24,9 @@ const (
 	burstTimeout = 10 * time.Second
 	// sufficientRate, in bytes per second, ends a probe, because no edit gains from more.
 	sufficientRate = 28 << 20
-	// maxRateProbeDelay spreads the probes of a household's devices, of which only the first probingDeviceCount send.
-	maxRateProbeDelay  = 5 * time.Second
-	probingDeviceCount = 2
+	// The first maxTurnCount devices of a household take turns of turnDuration, until probingDeviceCount have probed.
+	turnDuration                     = 6 * time.Second
+	maxTurnCount, probingDeviceCount = 6, 2
 	// A probe is repeated up to maxRepeatCount times: after once to twice firstRepeatDelay, and then four times as late.
 	maxRepeatCount, firstRepeatDelay = 3, 8 * time.Second
 )
@@ -130,9 +131,22 @@ func (t *Transport) hasEnoughProbers() bool {
 	return t.book.CountAnnouncedRates(t.GetProfile(t.self).Household) >= probingDeviceCount
 }
 
+// waitForProbeTurn orders the household's devices by their ids. It learns of further ones while it waits.
+func (t *Transport) waitForProbeTurn() error {
+	err := timing.Sleep(t.ctx, rand.N(turnDuration/3))
+	for turn := 0; err == nil && turn < maxTurnCount; turn++ {
+		earlier := slices.DeleteFunc(t.listHouseholdMembers(), func(device claim.DeviceID) bool { return device.Compare(t.self) > 0 })
+		if len(earlier) <= turn {
+			break
+		}
+		err = timing.Sleep(t.ctx, turnDuration)
+	}
+	return err
+}
+
 // runFirstProbe tries links to several households in turn.
 func (t *Transport) runFirstProbe() probeResult {
-	if timing.Sleep(t.ctx, rand.N(maxRateProbeDelay)) != nil || t.hasEnoughProbers() {
+	if t.waitForProbeTurn() != nil || t.hasEnoughProbers() {
 		return probeResult{}
 	}
 	rate := int64(minAnnouncedRate)
@@ -177,13 +191,14 @@ func measureSustainedRate(roundTrip time.Duration, sendBurst func(size int) (tim
 		}
 		// The second term bounds the error of a round trip that was measured under load.
 		rate := float64(size) / max(duration-roundTrip, duration/3).Seconds()
+		isRising := size == maxBurstSize && rate > 1.5*highestRate // TCP's slow start was the limit.
 		highestRate, largestBurstRate = max(highestRate, rate), max(largestBurstRate, rate)
 		// The first burst includes the opening of the stream and TCP's slow start.
 		isLast := size == maxBurstSize || (size > minBurstSize && duration > 2*roundTrip+maxBurstDelay)
 		switch {
 		case !isLast:
 			size, largestBurstRate = 2*size, 0
-		case !hasRetried && highestRate > 2*rate: // A stall does not recur.
+		case !hasRetried && (highestRate > 2*rate || (isRising && rate < sufficientRate)): // Neither a stall nor that recurs.
 			hasRetried = true
 		default:
 			return int64(min(highestRate, maxBurstGain*largestBurstRate))

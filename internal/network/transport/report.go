@@ -111,7 +111,8 @@ func (r floodedReport) encode() []byte {
 	data := appendPause(binary.BigEndian.AppendUint64(make([]byte, 0, 64), r.Origin), r.Pause)
 	reached := r.reached[:min(len(r.reached), maxReachedCount)]
 	for _, value := range [...]int64{
-		int64(r.sequence), int64(r.direction), int64(r.LinkCount), int64(r.Size), r.Age.Microseconds(), r.QueueDelay.Microseconds(), int64(len(reached)),
+		int64(r.sequence), int64(r.direction), int64(r.LinkCount), int64(r.Size), r.Age.Microseconds(), r.QueueDelay.Microseconds(),
+		r.Clock.Microseconds(), int64(len(reached)),
 	} {
 		data = binary.AppendUvarint(data, uint64(value))
 	}
@@ -126,6 +127,7 @@ func decodeFloodedReport(payload []byte) (r floodedReport, err error) {
 	r.Origin, r.Pause, r.sequence = decoder.ReadUint64(), readPause(decoder), decoder.ReadUvarint()
 	r.direction, r.LinkCount = direction(decoder.ReadBounded(int64(directionDown))), int(decoder.ReadBounded(1<<20))
 	r.Size, r.Age, r.QueueDelay = int(decoder.ReadBounded(math.MaxInt32)), readMicroseconds(decoder), readMicroseconds(decoder)
+	r.Clock = readMicroseconds(decoder)
 	r.reached = make([][reachedPrefixSize]byte, decoder.ReadBounded(maxReachedCount))
 	for index := range r.reached {
 		copy(r.reached[index][:], decoder.ReadFixed(reachedPrefixSize))

@@ -23,7 +23,7 @@ func TestReportIsAcceptedOnceAndSentOnlyToDevicesThatItHasNotReached(t *testing.
 
 func TestReportsAndBlockHeadersSurviveEncoding(t *testing.T) {
 	const millisecond = time.Millisecond
-	report := uplink.Report{Pause: uplink.Pause{Duration: 30 * millisecond, Slack: -time.Second}, Origin: 1 << 60, LinkCount: 3, Size: 70_000, Age: 90 * millisecond, QueueDelay: 4 * millisecond}
+	report := uplink.Report{Pause: uplink.Pause{Duration: 30 * millisecond, Slack: -time.Second}, Origin: 1 << 60, LinkCount: 3, Size: 70_000, Age: 90 * millisecond, QueueDelay: 4 * millisecond, Clock: time.Hour}
 	flooded := floodedReport{Report: report, direction: directionDown, sequence: 9, reached: [][reachedPrefixSize]byte{{1, 2, 3, 4}}}
 	decodedReport, err := decodeFloodedReport(flooded.encode())
 	testutil.RequireNoError(t, err)
@@ -53,8 +53,16 @@ func TestReceivedEditPausesTheBulkDataOfAnotherSource(t *testing.T) {
 	relayLink.SetNeeded(true)
 	bulkLink := source.connectTo(t, receiver)
 	// Another device on the LAN has filled the downlink for a second.
-	receiver.downlink.HandleReport(uplink.Report{Size: 1, Age: time.Second})
-	receiver.downlink.HandleReport(uplink.Report{Size: 1 << 20, Age: time.Second / 2, QueueDelay: time.Second})
+	var origin uint64
+	waitUntil(t, "a measured rate", func() bool {
+		const clock = 30 * time.Millisecond
+		origin++
+		receiver.downlink.HandleReport(uplink.Report{Origin: origin, Size: 1})
+		time.Sleep(clock) // Only a later report shows that the first was prompt.
+		receiver.downlink.HandleReport(uplink.Report{Origin: origin, Clock: clock, Size: 1, Age: time.Second})
+		receiver.downlink.HandleReport(uplink.Report{Origin: origin, Clock: clock, Size: 1 << 20, Age: time.Second / 2, QueueDelay: time.Second})
+		return receiver.downlink.GetMeasuredRate() > 1000
+	})
 	waitUntil(t, "a pause", func() bool {
 		bulkLink.Send(ClassBulk, []byte{1})
 		receiver.receiveMessage(t)

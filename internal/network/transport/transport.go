@@ -116,6 +116,7 @@ type Transport struct {
 	downlink                   *uplink.Downlink
 	reportFlood                reportFlood
 	heartbeats                 heartbeats
+	falseAlarms                falseAlarms
 	profiler                   profiler
 
 	ctx      context.Context

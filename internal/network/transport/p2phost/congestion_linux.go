@@ -24,13 +24,13 @@ func (s *Socket) PrepareForWAN() {
 }
 
 // ResetRateEstimate makes BBR forget the rate that it has measured, but not its congestion window. It takes the share that
-// the connection last got for the path's rate, and would pace at that long after the other traffic has yielded. It does
-// nothing during a fast recovery, whose reduced window would stay.
-func (s *Socket) ResetRateEstimate() (isRecovering bool) {
-	const recoveryState = 3 // TCP_CA_Recovery
+// the connection last got for the path's rate, and would pace at that long after the other traffic has yielded. Without
+// includesRecovery it does nothing during a recovery, whose reduced window would stay.
+func (s *Socket) ResetRateEstimate(includesRecovery bool) (isPostponed bool) {
+	const recoveryState = 3 // TCP_CA_Recovery, which TCP_CA_Loss follows
 	s.controlDescriptor(func(descriptor int) {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if isRecovering = err == nil && info.Ca_state == recoveryState; isRecovering {
+		if isPostponed = err == nil && info.Ca_state >= recoveryState && !includesRecovery; isPostponed {
 			return
 		}
 		if algorithm, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION); algorithm == "bbr" {
@@ -38,7 +38,7 @@ func (s *Socket) ResetRateEstimate() (isRecovering bool) {
 			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
 		}
 	})
-	return isRecovering
+	return isPostponed
 }
 
 // SetMaxRate bounds TCP's pacing, retransmissions included, at rate bytes per second. 0 means no bound.
@@ -49,5 +49,18 @@ func (s *Socket) SetMaxRate(rate int64) {
 	}
 	s.controlDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, value)
+	})
+}
+
+// setShortTimeouts selects short timeouts without a backoff, or the kernel's defaults. The bounds need Linux 6.15.
+func (s *Socket) setShortTimeouts(isEnabled bool) {
+	options := map[int]int{unix.TCP_THIN_LINEAR_TIMEOUTS: 0, unix.TCP_RTO_MIN_US: 200_000, unix.TCP_DELACK_MAX_US: 200_000, unix.TCP_RTO_MAX_MS: 120_000}
+	if isEnabled {
+		options = map[int]int{unix.TCP_THIN_LINEAR_TIMEOUTS: 1, unix.TCP_RTO_MIN_US: 20_000, unix.TCP_DELACK_MAX_US: 10_000, unix.TCP_RTO_MAX_MS: 1000}
+	}
+	s.controlDescriptor(func(descriptor int) {
+		for option, value := range options {
+			_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, option, value)
+		}
 	})
 }

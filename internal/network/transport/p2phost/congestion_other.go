@@ -6,7 +6,10 @@ package p2phost
 func (*Socket) PrepareForWAN() {}
 
 // ResetRateEstimate does nothing, because the system's congestion control keeps no rate.
-func (*Socket) ResetRateEstimate() (isRecovering bool) { return false }
+func (*Socket) ResetRateEstimate(bool) (isPostponed bool) { return false }
 
 // SetMaxRate does nothing, because only Linux lets a socket bound its pacing.
 func (*Socket) SetMaxRate(int64) {}
+
+// setShortTimeouts does nothing, because only Linux lets a socket bound its retransmission timeouts.
+func (*Socket) setShortTimeouts(bool) {}

@@ -51,6 +51,8 @@ type Socket struct {
 	writeMutex sync.Mutex
 	batch      []byte // Not nil between startBatch and flushBatch.
 	writeQueue writeQueue
+
+	loss lossMeter
 }
 
 func newSocket(conn net.Conn, totals *byteCounters, endHandshake func()) *Socket {

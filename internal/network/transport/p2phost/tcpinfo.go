@@ -11,6 +11,8 @@ type TCPInfo struct {
 	RoundTrip time.Duration
 	// MinRoundTrip is its shortest recent sample on Linux, and RoundTrip on macOS.
 	MinRoundTrip time.Duration
+	// SegmentCount is the number of segments sent with data, retransmissions included.
+	SegmentCount int64
 	// LossCount is the number of retransmitted segments, less those that are known to have been needless.
 	LossCount int64
 	// SendWindow is the lesser of the congestion window and the receiver's window, in bytes.

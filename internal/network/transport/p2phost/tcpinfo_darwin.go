@@ -13,6 +13,7 @@ func readTCPInfo(descriptor int) TCPInfo {
 	}
 	roundTrip := time.Duration(info.Srtt) * time.Millisecond
 	return TCPInfo{
-		RoundTrip: roundTrip, MinRoundTrip: roundTrip, LossCount: int64(info.Txretransmitpackets), SendWindow: int64(min(info.Snd_cwnd, info.Snd_wnd)),
+		RoundTrip: roundTrip, MinRoundTrip: roundTrip,
+		SegmentCount: int64(info.Txpackets), LossCount: int64(info.Txretransmitpackets), SendWindow: int64(min(info.Snd_cwnd, info.Snd_wnd)),
 	}
 }

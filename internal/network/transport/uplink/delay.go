@@ -8,6 +8,8 @@ import (
 // clockDriftDivisor bounds the relative drift of two clocks at 200 parts per million.
 const clockDriftDivisor = 5000
 
+const maxTransitError = 5 * time.Millisecond
+
 // Ack is a receiver's report on the blocks of one link.
 type Ack struct {
 	// BlockCount is the number of blocks received so far.
@@ -15,6 +17,8 @@ type Ack struct {
 	// Clock is the receiver's monotonic time at the report, and HoldTime the time since the last block arrived.
 	Clock, HoldTime time.Duration
 	Downlink        DownlinkStatus
+	// HasReturnLoss is set while the receiver's own connection has heavy loss.
+	HasReturnLoss bool
 	// The sender adds TCP's smoothed round trip, the number of segments that it has lost so far, and its send window
 	// in bytes. Each is 0 if unknown.
 	KernelRoundTrip       time.Duration
@@ -28,6 +32,27 @@ type driftingMinimum struct{ value, updateClock time.Duration }
 func (m *driftingMinimum) measureExcess(delay, clock time.Duration) time.Duration {
 	m.value, m.updateClock = min(m.value+(clock-m.updateClock)/clockDriftDivisor, delay), clock
 	return delay - m.value
+}
+
+// transitClock finds how late the messages of one remote clock arrive. A process that was paused or starved reads a backlog
+// at once. Without earlier messages, that shows only in a minimum that keeps falling.
+type transitClock struct {
+	minDelay driftingMinimum
+	// dropClock is the remote time of the last message that lowered minDelay by over maxTransitError.
+	dropClock time.Duration
+}
+
+func newTransitClock() transitClock {
+	return transitClock{minDelay: driftingMinimum{value: math.MaxInt64 / 2}}
+}
+
+// measureLateness takes a message that left at remoteClock and arrived at localClock. Unless isKnown, lateness is only a
+// lower bound.
+func (c *transitClock) measureLateness(remoteClock, localClock time.Duration) (lateness time.Duration, isKnown bool) {
+	if localClock-remoteClock < c.minDelay.value-maxTransitError {
+		c.dropClock = remoteClock
+	}
+	return c.minDelay.measureExcess(localClock-remoteClock, localClock), remoteClock-c.dropClock >= 4*maxTransitError
 }
 
 // delayEstimator derives the queue delay in the direction of the blocks. It is the excess of a round trip over the

@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -41,8 +40,7 @@ type Source struct {
 	isListed  bool
 	roundTrip time.Duration
 
-	// minDelay is the one-way delay of the empty path, plus the offset of the clocks.
-	minDelay   driftingMinimum
+	transit    transitClock
 	blockTimes [ClassCount]time.Time
 	// editDeadline is that of the edit that the source is sending, or zero if that has ended.
 	editDeadline time.Time
@@ -51,7 +49,7 @@ type Source struct {
 
 // NewSource returns the state of a new link.
 func (d *Downlink) NewSource(roundTrip time.Duration, sendPause func(Pause)) *Source {
-	return &Source{downlink: d, roundTrip: roundTrip, sendPause: sendPause, minDelay: driftingMinimum{value: math.MaxInt64 / 2}}
+	return &Source{downlink: d, roundTrip: roundTrip, sendPause: sendPause, transit: newTransitClock()}
 }
 
 // SetAnnouncedRate takes the download rate of the device's profile, in bytes per second.
@@ -103,9 +101,9 @@ func (s *Source) HandleBlock(class Class, progress Progress) (status DownlinkSta
 	d, now := s.downlink, time.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	clock := now.Sub(d.epoch)
-	queueDelay := s.minDelay.measureExcess(clock-progress.SendClock, clock)
+	queueDelay, isDelayKnown := s.transit.measureLateness(progress.SendClock, now.Sub(d.epoch))
 	if progress.Size > 0 {
+		s.measureRateLocked(progress, queueDelay, isDelayKnown, now)
 		s.recordDataLocked(class, progress, queueDelay, now)
 	}
 	otherCount := d.household.countOtherLinks(now)
@@ -129,13 +127,21 @@ func (s *Source) HandleBlock(class Class, progress Progress) (status DownlinkSta
 	return status
 }
 
-func (s *Source) recordDataLocked(class Class, progress Progress, queueDelay time.Duration, now time.Time) {
+func (s *Source) measureRateLocked(progress Progress, queueDelay time.Duration, isDelayKnown bool, now time.Time) {
 	d := s.downlink
+	if !isDelayKnown {
+		d.household.meter.addRecentBytes(progress.Size, now)
+		return
+	}
 	downlinkDelay := subtractSenderDelay(queueDelay, progress.SenderDelay)
 	if progress.SenderDelay == MaxSenderDelay {
 		downlinkDelay = 0
 	}
 	d.household.recordBlock(progress.Size, now.Add(-queueDelay), now, downlinkDelay, now)
+}
+
+func (s *Source) recordDataLocked(class Class, progress Progress, queueDelay time.Duration, now time.Time) {
+	d := s.downlink
 	if s.blockTimes[class] = now; !s.isListed {
 		s.isListed, d.sources = true, append(d.sources, s)
 	}

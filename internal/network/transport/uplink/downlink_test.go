@@ -19,6 +19,8 @@ type recordingSource struct {
 func addRecordingSource(downlink *Downlink) *recordingSource {
 	source := &recordingSource{}
 	source.Source = downlink.NewSource(40*millisecond, func(pause Pause) { source.pauseSum += pause.Duration })
+	source.HandleBlock(ClassEdit, Progress{SendClock: time.Since(downlink.epoch)})
+	time.Sleep(4 * maxTransitError)
 	return source
 }
 
@@ -39,11 +41,12 @@ func TestEditPausesLowerRanksForItsOwnTimeOnTheDownlink(t *testing.T) {
 		downlink := NewDownlink(func(report Report) { lanPauseSum += report.Pause.Duration })
 		bulk, document, smallerEdit, edit := addRecordingSource(downlink), addRecordingSource(downlink), addRecordingSource(downlink), addRecordingSource(downlink)
 		status := bulk.receiveBlocks(ClassBulk, 2_000_000, 0)
-		status.RecentRate = 0
-		testutil.RequireIdentical(t, "status", DownlinkStatus{SourceCount: 1, Rate: testRate, IsSaturated: true, IsFull: true}, status)
+		testutil.RequireIdentical(t, "rate in percent", 99, status.Rate*100/testRate)
+		status.Rate, status.RecentRate = 0, 0
+		testutil.RequireIdentical(t, "status", DownlinkStatus{SourceCount: 1, IsSaturated: true, IsFull: true}, status)
 
-		document.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Minute})
-		smallerEdit.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Second})
+		document.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Minute, SendClock: time.Since(downlink.epoch)})
+		smallerEdit.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Second, SendClock: time.Since(downlink.epoch)})
 		downlink.HandleReport(Report{Size: 1})
 		edit.receiveBlocks(ClassEdit, 400_000, 10*time.Second)
 		for name, sum := range map[string]time.Duration{"bulk data": bulk.pauseSum, "the document": document.pauseSum, "the LAN": lanPauseSum} {
@@ -69,7 +72,7 @@ func TestQueueOfTheSendersUplinkDoesNotSaturateTheDownlink(t *testing.T) {
 func TestBlocksThatAStallHasBunchedDoNotRaiseTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		downlink := NewDownlink(func(Report) {})
-		source := addRecordingSource(downlink)
+		source := downlink.NewSource(40*millisecond, func(Pause) {})
 		source.HandleBlock(ClassBulk, Progress{})
 		time.Sleep(time.Second)
 		for index := range time.Duration(200) {
@@ -136,4 +139,38 @@ func runSlowStart(t *testing.T, windowRatio int) {
 		}
 		queue.Close()
 	})
+}
+
+// A paused process reads ten seconds of the household's traffic at once, with or without earlier messages of their senders.
+func TestBacklogOfAPausedProcessDoesNotRaiseTheRate(t *testing.T) {
+	const interval, size = 200 * millisecond, testRate / 5
+	deliveries := map[string]func(*Downlink, *Source, time.Duration){
+		"reports": func(downlink *Downlink, _ *Source, clock time.Duration) {
+			downlink.HandleReport(Report{Size: size, Age: interval, Clock: clock})
+		},
+		"blocks": func(_ *Downlink, source *Source, clock time.Duration) {
+			for index := range time.Duration(20) {
+				source.HandleBlock(ClassEdit, Progress{Size: size / 20, SendClock: clock - interval + index*interval/20})
+			}
+		},
+	}
+	for name, deliver := range deliveries {
+		for _, promptCount := range []time.Duration{0, 10} {
+			synctest.Test(t, func(t *testing.T) {
+				downlink := NewDownlink(func(Report) {})
+				source := downlink.NewSource(40*millisecond, func(Pause) {})
+				for index := range promptCount + 50 {
+					if index < promptCount {
+						time.Sleep(interval)
+					} else if index == promptCount {
+						time.Sleep(50 * interval)
+					}
+					deliver(downlink, source, (index+1)*interval)
+				}
+				if rate := downlink.GetMeasuredRate(); rate > testRate*11/10 || (promptCount > 0 && rate < testRate*85/100) {
+					t.Errorf("%s after %d prompt ones: expected a rate of at most about %d, actual %d", name, promptCount, testRate, rate)
+				}
+			})
+		}
+	}
 }

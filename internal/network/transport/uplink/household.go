@@ -19,6 +19,8 @@ type Report struct {
 	// Size bytes have passed the link within the last Age, the last of them behind a queue of QueueDelay.
 	Size            int
 	Age, QueueDelay time.Duration
+	// Clock is the origin's monotonic time at a report with a Size.
+	Clock time.Duration
 	// With a Size, LinkCount is the number of links on which the device that Origin stands for moves bulk data.
 	Origin    uint64
 	LinkCount int
@@ -28,6 +30,7 @@ type Report struct {
 type householdLink struct {
 	// notifyLAN passes a report to the other devices on the LAN, and must not block.
 	notifyLAN func(Report)
+	epoch     time.Time
 	meter     rateMeter
 	debt      pauseDebt
 	// pauseEnd is when the pauses of all devices end for bulk data.
@@ -44,10 +47,11 @@ type householdLink struct {
 type deviceUsage struct {
 	linkCount int
 	expiry    time.Time
+	transit   transitClock
 }
 
 func newHouseholdLink(notifyLAN func(Report), countLinks func(now time.Time) int) householdLink {
-	return householdLink{notifyLAN: notifyLAN, countLinks: countLinks, usages: map[uint64]deviceUsage{}}
+	return householdLink{epoch: time.Now(), notifyLAN: notifyLAN, countLinks: countLinks, usages: map[uint64]deviceUsage{}}
 }
 
 // countOtherLinks returns the number of links on which the household's other devices move bulk data.
@@ -74,18 +78,29 @@ func (h *householdLink) recordBlock(size int, earliestTime, endTime time.Time, q
 	h.unreportedSize += size
 	minSize := max(minUsageSize, int(minUsageShare*usageLifetime.Seconds()*h.meter.getRate()/2))
 	if age := now.Sub(h.unreportedTime); h.unreportedSize >= minSize && now.Sub(h.reportTime) >= usageInterval {
-		h.notifyLAN(Report{Size: h.unreportedSize, Age: age, QueueDelay: queueDelay, LinkCount: h.countLinks(now)})
+		h.notifyLAN(Report{Size: h.unreportedSize, Age: age, QueueDelay: queueDelay, Clock: now.Sub(h.epoch), LinkCount: h.countLinks(now)})
 		h.unreportedSize, h.reportTime = 0, now
 	}
 }
 
 func (h *householdLink) recordReport(report Report, now time.Time) {
 	h.pauseEnd = extendPause(h.pauseEnd, report.Pause.Duration, now)
-	if report.Size > 0 {
-		h.countOtherLinks(now) // It removes the expired ones.
-		h.usages[report.Origin] = deviceUsage{report.LinkCount, now.Add(usageLifetime)}
+	if report.Size == 0 {
+		return
+	}
+	h.countOtherLinks(now) // It removes the expired ones.
+	usage, exists := h.usages[report.Origin]
+	if !exists {
+		usage.transit = newTransitClock()
+	}
+	lateness, isKnown := usage.transit.measureLateness(report.Clock, now.Sub(h.epoch))
+	usage.linkCount, usage.expiry = report.LinkCount, now.Add(usageLifetime)
+	h.usages[report.Origin] = usage
+	if lateness < recentRateDuration {
 		h.meter.addRecentBytes(report.Size, now)
-		h.meter.addBytes(report.Size, now.Add(-report.Age), now, report.QueueDelay)
+	}
+	if isKnown {
+		h.meter.addBytes(report.Size, now.Add(-report.Age-lateness), now, report.QueueDelay)
 	}
 }
 
