@@ -60,7 +60,8 @@ func TestProgressSurvivesARestart(t *testing.T) {
 	testutil.RequireNoError(t, config.Update(servers[0].Node.Directory(), func(settings *config.Config) { settings.API = servers[0].Address() }))
 	servers[0].Restart()
 	page.runActions(chromedp.Reload())
-	page.waitForProgress("Transfer of film/clip 0.bin", receivedBytes)
+	// The file loses its own bar once the paused device finds it unavailable.
+	page.waitForProgress("Transfer of film", receivedBytes)
 }
 
 func TestManyClipsHaveOneProgressAndAListThatKeepsItsScrollPosition(t *testing.T) {
