@@ -101,8 +101,14 @@ func TestReplacedVersionThatNoDeviceHasHoldsNothingBack(t *testing.T) {
 		keeper.waitForEntry("film/clip", func(apitype.Entry) bool { return true })
 	}
 	laptop.Stop()
-	for _, disk := range disks {
-		disk.SetCapacity(64 << 20)
+	// A running keeper could still store the content that it has received.
+	for index, keeper := range keepers {
+		testutil.RequireEqual(t, false, keeper.getEntry("film/clip").Complete)
+		keeper.Stop()
+		disks[index].SetCapacity(64 << 20)
+	}
+	for _, keeper := range keepers {
+		keeper.restart()
 	}
 	_, err := keepers[0].WaitUntilSynced(t.Context(), apitype.WaitRequest{Timeout: "8s"})
 	testutil.RequireErrorIs(t, errcode.Incomplete, err)
