@@ -59,6 +59,8 @@ func TestEndedPurgeIsNotOfferedForACancel(t *testing.T) {
 	page := openPage(t, servers[0], "Space")
 	page.waitForText("#header", "1 other device has not confirmed")
 	page.activateControls("Keep the versions")
+	servers[1].Stop()
+	page.waitForResult("false", `() => document.querySelector('#header').innerText.includes('has not confirmed')`)
 	shortenPurgeDelay(1)
 	page.waitForResult("false", `() => document.querySelector('#view').innerText.includes('Pending purges')`)
 	page.activateControls("Keep on all devices")

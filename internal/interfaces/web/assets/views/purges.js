@@ -18,18 +18,27 @@ const maxOfferAgeMs = 10_000;
 /** The last response of GET /v1/purges. */
 let report = { purges: [] };
 
-async function updateReport(signal, maxAgeMs = report.purges.some(isAwaitedElsewhere) ? maxOfferAgeMs : maxReportAgeMs) {
+/** A device that did not answer may only have been restarting, so it is asked again at intervals that double. */
+function getMaxReportAgeMs() {
+  const endedHere = report.purges.filter((purge) => purge.state !== 'canceled' && !isPendingHere(purge));
+  if (endedHere.some((purge) => countPendingDevices(purge) > 0)) return maxOfferAgeMs;
+  if (!endedHere.some((purge) => countUnfinishedDevices(purge) > 0)) return maxReportAgeMs;
+  return Math.min(Math.max(maxOfferAgeMs, report.time - report.changeTime), maxReportAgeMs);
+}
+
+async function updateReport(signal, maxAgeMs = getMaxReportAgeMs()) {
   const key = JSON.stringify([state.status?.catalog.claim_fingerprint, state.status?.purges?.length]);
   if (key === report.key && performance.now() - report.time < maxAgeMs) return;
   const { purges } = await getMeshJson('/v1/purges', signal);
-  report = { key, purges, time: performance.now() };
+  const time = performance.now();
+  const deviceStates = JSON.stringify(purges.map(({ devices = [] }) => devices.map((device) => device.state)));
+  report = { key, purges, time, deviceStates, changeTime: deviceStates === report.deviceStates ? report.changeTime : time };
 }
 
 const countDevices = ({ devices = [] }, states) => devices.filter((device) => device.device_id !== state.status.device_id && states.includes(device.state)).length;
 const countPendingDevices = (purge) => countDevices(purge, ['pending', 'waiting']);
 const countUnfinishedDevices = (purge) => countDevices(purge, ['pending', 'waiting', 'unconfirmed']);
 const isPendingHere = (purge) => ['pending', 'waiting'].includes(purge.state);
-const isAwaitedElsewhere = (purge) => purge.state !== 'canceled' && !isPendingHere(purge) && countPendingDevices(purge) > 0;
 const formatTitle = (purge) => `${purge.member} has ${purge.kind}d ${formatCount(purge.version_count, 'version')} (${formatSize(purge.byte_count)}) of “${purge.path}”.`;
 
 /** Returns the purges that are in force. The status is more recent than the report for those that are pending here. */
