@@ -114,6 +114,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 
 - [Folder sync: what the record may say](folder-sync.md)
 - [Folder sync: rounds and fsyncs](folder-speed.md)
+- [100,000 small files, and one small edit, from folder to folder](folder-small-files.md)
 - [Mount: immutable inodes, read-ahead and range fetches](mount.md)
 - [The writable drive](writable-drive.md)
 - [The drive on macOS and Windows](drive-adapters.md)

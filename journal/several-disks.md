@@ -34,6 +34,16 @@ the disks away for the next start in two thirds of them.
 `internal/tools/scenario` runs a peer with four ext4 loop devices under load, and unmounts, freezes, fills, swaps and shuts down a disk, while it runs and across a restart. `PMESH_TEST_FULL_SIZE=1` does that to each disk in turn. The default covers two disks for each fault.
 Hung reads are simulated, because a frozen file system blocks only writes. No rotational disk was available: a test checks the order of the sequential queue, and its gain is not measured.
 
+## Freeing while a disk is offline
+
+The device still frees nothing then. A safe eviction from the other disks was designed and not built, because each of its three parts can lose the last copy of a chunk:
+
+1. The marking cannot read a hidden node. Its children can be found from their parent rows, which outlast the node (`ScanRecordedChildren`), at the cost of a scan of all content sets for each level.
+2. Those rows are gone after a rebuild of the index or of the content tables, and nothing records that one has happened while the disk was away.
+3. A hidden version looks incomplete, so `evict`, the cache, a host's release and `project drop` would give it up without a confirmation. Each must skip it.
+
+Keeping a copy of each tree node in the peer directory would remove the first two, for about 0.002% of the footage.
+
 ## Left
 
 - The peer directory has no timeouts and no sequential queue.

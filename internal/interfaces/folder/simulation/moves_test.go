@@ -250,6 +250,8 @@ func TestHistoriesOfOpenBugs(t *testing.T) {
 	for _, seed := range []uint64{editBesideAMoveSeed, installBesideAMoveSeed, lostSwapSeed, overwriteAfterACrashSeed, restoredUnsentFileSeed} {
 		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
 	}
+	const installBesideARenameOnExFATSeed = 816
+	testutil.ExpectFailure(t, r.runHistory(generateHistoryWithBacklog(installBesideARenameOnExFATSeed)).violation)
 }
 
 // In these histories, two changes of one round repeat the same side of a conflict.

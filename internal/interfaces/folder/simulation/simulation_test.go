@@ -193,11 +193,14 @@ func (d *device) describeFiles() (description string) {
 func TestHistoriesKeepThePromises(t *testing.T) { runSeeds(t, "1-2000", generateHistory) }
 
 func TestHistoriesWithARemoteBacklogKeepThePromises(t *testing.T) {
-	runSeeds(t, "1-500", func(seed uint64) history {
-		generated := generateHistory(seed)
-		generated.maxQueuedCount = 1 + int(seed%2)
-		return generated
-	})
+	runSeeds(t, "1-500", generateHistoryWithBacklog)
+}
+
+// generateHistoryWithBacklog has so short a queue that listings are deferred, and new files go through batches of jobs.
+func generateHistoryWithBacklog(seed uint64) history {
+	generated := generateHistory(seed)
+	generated.maxQueuedCount = 1 + int(seed%2)
+	return generated
 }
 
 func runSeeds(t *testing.T, defaultSeeds string, generate func(seed uint64) history) {
