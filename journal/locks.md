@@ -49,7 +49,7 @@ All runs used real processes on one machine, with a load average of 100 to 225.
 | 8 | 350 | 0 | 1 |
 | 30 | 300 | 0 | 0 |
 
-The races without a winner were not examined. A winner that is killed before it answers gives one.
+A repeat on later code, with the same sizes, had 0 races with two winners and 8 without one. In each of those 8, the killed device held the confirmed lock, so it had died before its answer.
 
 `TestHealedPartitionLeavesOneHolderAndEverySave`: a packet filter splits the devices, and all race for ten files at once. In all 120 races, each side had at most one
 confirmed holder. After the heal, all named one holder, `status` warned each loser, and every save was listed.
@@ -83,3 +83,6 @@ No race ran with delays on the links. A device whose lock was forced sees that o
 Seed 210 reported a lost save under a lock. Two devices took unconfirmed locks across a partition. One saved after the heal, and the other's request returned 1.7 s later, as the winner.
 Its `put` then replaced the version that it listed, as any `put` does. That is what a holder who opens the file after `lock` would do, so the check was wrong.
 The workload now records the version that each holder lists and saves over, and only that one may be gone.
+
+Seeds 200 to 224, 300 to 324, 400 to 424 and 500 to 524 ran at a load average of 200 to 600, with the first of the two [fixes of stale saves](stale-saves.md#a-load-during-the-install), and about half with both.
+Only that seed failed. Before those fixes, 2 of 40 seeds had lost an edit. Which gap the second of them, 125, hit is not known.

@@ -25,7 +25,7 @@ A call runs on a stream of its own, and can overtake the announcement on a new l
 demotions, removals, privacy, syncs, a removed and reinvited member, and a recovery. Its rules are stated by causal order, which the catalog does not know. It found no violation.
 Expiry is one comparison outside the digest, and has a test of its own.
 
-`TestChangingGrantsLeakAndLoseNothingUnderFaults` runs seven whole peers in one process through 80 random grants, saves, pauses, restarts and wipes. Seeds 1 to 112 passed on the first version.
+`TestChangingGrantsLeakAndLoseNothingUnderFaults` runs seven whole peers in one process through 80 random grants, saves, pauses, restarts and wipes. Seeds 1 to 112 passed on the first version, and 200 to 299 after pushes, forwarded answers and host groups had been added.
 `households --private` at 40 peers had no violation; its speed has not been compared.
 
 A later review found what both miss. A device without its catalog subscribed with the ordinary operation, which made a private project count as created open, for good.

@@ -78,5 +78,7 @@ supplies the candidates; the longest word was the wrong choice for `clip day123`
 | All files by relevance; time; name | 1,000,000 | 345; 313; 360 ms | 166; 174; 190 ms |
 | A common word, in directories with a ninth of the files | 111,000 | 1,212 ms | 540 ms |
 
-The last row misses the 200 ms: a row does not say which directory it is in, so 8,000 better rows are resolved and rejected. If the matches rank behind
-more than 10,000 such rows, the time is that of reading all of them.
+The last row missed the 200 ms: a row does not say which directory it is in, so 8,000 better rows were resolved and rejected. They could only have broken a tie in the number of words.
+The search now gives that up after 300 rejections, and takes 136 ms. The other rows took 1, 27, 39 and 113, 147, 161 ms in that run.
+
+Two cases remain slow, and were not timed: two common words that share few files, and a sort by name, size or time whose matches rank behind 10,000 other rows. Both read all candidates.

@@ -20,6 +20,8 @@ const (
 	maxSortedCount = 1000
 	// maxRejectedCount bounds the candidates of the ordered index that may fail to match, before all matches are sorted after all.
 	maxRejectedCount = 10_000
+	// maxTieBreakCount is that bound for candidates that could only break a tie in relevance, which then stays.
+	maxTieBreakCount = 300
 )
 
 var errTooManyMatches = errors.New("the search has more matches than are sorted")
@@ -86,11 +88,7 @@ func (s *search) collectMatches(ctx context.Context, best *matchSet, ranking Ran
 	if err := addMatches(max(maxSortedCount, best.limit)); !errors.Is(err, errTooManyMatches) {
 		return err
 	}
-	bounds := s.computeBounds()
-	if words := s.listRankedWords(); len(words) == 1 && ranking.Sort == apitype.SortRelevance {
-		bounds.NamePart = words[0]
-	}
-	if isComplete, err := s.addFirstMatches(ctx, best, bounds); isComplete || err != nil {
+	if isComplete, err := s.addFirstMatches(ctx, best, ranking); isComplete || err != nil {
 		return err
 	}
 	return addMatches(math.MaxInt)
@@ -108,7 +106,12 @@ func (s *search) listRankedWords() (words [][]byte) {
 }
 
 // addFirstMatches reads the index in order. It skips the rows of the last rank, so best must have limit matches already.
-func (s *search) addFirstMatches(ctx context.Context, best *matchSet, bounds fold.SearchBounds) (isComplete bool, _ error) {
+func (s *search) addFirstMatches(ctx context.Context, best *matchSet, ranking Ranking) (isComplete bool, _ error) {
+	bounds := s.computeBounds()
+	if words := s.listRankedWords(); len(words) == 1 && ranking.Sort == apitype.SortRelevance {
+		bounds.NamePart = words[0]
+	}
+	lastKey := best.listMatches()[best.limit-1].key
 	rows := s.resolver.view.SearchInOrder(bounds, func(buffer []byte, row *fold.SearchRow) ([]byte, bool) {
 		if !s.matchRow(row) {
 			return buffer, false
@@ -120,6 +123,9 @@ func (s *search) addFirstMatches(ctx context.Context, best *matchSet, bounds fol
 	hasGivenUp := func() bool { return candidateCount-matchCount > maxRejectedCount }
 	candidates := func(yield func(blob.Ref) bool) {
 		for permanode, key := range rows {
+			if candidateCount-matchCount > maxTieBreakCount && ranking.isTie(key, lastKey) {
+				return
+			}
 			rowKey = key
 			if candidateCount++; !yield(permanode) || matchCount >= best.limit || hasGivenUp() {
 				return

@@ -1,7 +1,7 @@
 package namespace
 
 import (
-	"fmt"
+	"bytes"
 	"math"
 	"testing"
 
@@ -41,16 +41,19 @@ func TestFirstMatchesOfABroadSearchHaveTheRanksOfAFullSort(t *testing.T) {
 	p.importFiles("new", maxRejectedCount+3000, 41)
 	p.deleteTree("new/day12") // The newest rows are superseded.
 	p.putText("old/day0/Clip-7.mov", "edited")
-	testutil.RequireEqual(t, []string{"old/day2/Clip-2299.mov", "old/day2/Clip-2298.mov"},
+	p.putText("new/day11/z old clip", "both words")
+	testutil.RequireEqual(t, []string{"new/day11/z old clip", "old/day2/Clip-2299.mov"},
 		p.findRankedPaths(Query{Text: "old clip"}, Ranking{Sort: apitype.SortName, IsDescending: true}, 2))
+	testutil.RequireEqual(t, []string{"new/day11/z old clip", "old/day0/Clip-9.mov"}, p.findRankedPaths(Query{Text: "old clip"}, Ranking{Sort: apitype.SortRelevance}, 2))
 	rankings := []Ranking{{apitype.SortRelevance, false}, {apitype.SortName, false}, {apitype.SortSize, false}, {apitype.SortModTime, true}}
 	for _, query := range []Query{{Text: "old"}, {Text: "old clip"}, {Name: "*1*.mov"}, {Path: "old"}} {
 		for _, ranking := range rankings {
 			all, first := p.findRanked(query, ranking, math.MaxInt), p.findRanked(query, ranking, 50)
 			testutil.RequireEqual(t, []bool{true, true}, []bool{len(all) > maxSortedCount, len(first) == 50})
 			for index, match := range first {
-				label := fmt.Sprint(query, ranking, index)
-				testutil.RequireEqual(t, fmt.Sprintf("%s %x", label, all[index].key), fmt.Sprintf("%s %x", label, match.key))
+				if !bytes.Equal(all[index].key, match.key) && !ranking.isTie(all[index].key, match.key) {
+					t.Fatalf("%+v by %+v at %d: expected the rank of %q, actual %q", query, ranking, index, all[index].Path, match.Path)
+				}
 			}
 		}
 	}

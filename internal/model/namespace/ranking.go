@@ -10,7 +10,8 @@ import (
 )
 
 // Ranking is the order of the matches of a search. Directories precede files, except that apitype.SortRelevance first
-// counts the query's words in the name. It then prefers short names, and then recent files.
+// counts the query's words in the name. Its preference for directories, short names and recent files breaks ties, and is
+// approximate among over maxSortedCount matches.
 type Ranking struct {
 	Sort apitype.SortField
 	// IsDescending does not apply to apitype.SortRelevance.
@@ -39,6 +40,12 @@ func (r Ranking) newKeyEncoder(words [][]byte) fold.SearchKeyEncoder {
 		}
 		return key, true
 	}
+}
+
+// isTie reports whether two keys of a ranking by relevance count equally many words.
+func (r Ranking) isTie(a, b []byte) bool {
+	const countSize = 2
+	return r.Sort == apitype.SortRelevance && bytes.HasPrefix(a, b[:countSize])
 }
 
 func appendRelevanceKey(key []byte, row *fold.SearchRow, words [][]byte) (_ []byte, isAccepted bool) {
