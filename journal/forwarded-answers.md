@@ -44,6 +44,12 @@ The workload `new-subscribers` had no violation with 13 peers and seeds 1 to 7, 
 Programs had used a listing as a barrier, so one with the option `wait` still waits for the project. The mount reads by the claim of a listed entry, and got `not_found` where that was a large one which had not arrived. Such a read now fetches the claim.
 Both were found by reading the callers, not by a test.
 
+## Beside other features
+
+A filter on the links of a real peer holds a subscription in `catching_up`, so the commands and the read-only mount are tested against bundles, purges and private projects.
+That found one wrong answer. `GET /v1/content` names a version by its claim, which the device fetched on demand, but not the lists of the purges. So a program that still knew a purged version could read it from a keeper until the catch-up had brought the list.
+The request now stores and applies the lists first. A put into a bundle is refused while the project catches up, since a version with one member would replace the whole.
+
 ## Not built
 
 `get` of a directory, `find` and histories still wait. Each needs the claims of all its files, which is the catch-up itself.

@@ -45,6 +45,8 @@ type Options struct {
 	HasOwnDisk bool
 	// DiskTimeout is store.Options.DiskTimeout.
 	DiskTimeout time.Duration
+	// WrapLinkHandler, if set, gets the handler of the peer's links and returns the one to use. It is nil except in tests.
+	WrapLinkHandler func(transport.Handler) transport.Handler
 	// isStopped opens only the store and the catalog, and starts neither links nor background tasks.
 	isStopped bool
 	// readOnlyCause, if set, is why the directory cannot be written.
@@ -85,7 +87,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		func() error { return p.openStore(options) }, p.openReplica, p.finishMigration,
 	}
 	if !options.isStopped {
-		steps = append(steps, func() error { return p.identifyDisks(options) }, p.startReplication)
+		steps = append(steps, func() error { return p.identifyDisks(options) }, func() error { return p.startReplication(options) })
 	}
 	for _, runStep := range steps {
 		if err := runStep(); err != nil {
@@ -241,7 +243,7 @@ func (p *Peer) importCredentials() error {
 	return p.replica.ImportClaims(p.tasks.Context(), absent)
 }
 
-func (p *Peer) startReplication() (err error) {
+func (p *Peer) startReplication(options Options) (err error) {
 	p.transport, err = transport.New(transport.Options{
 		Key: p.key, MeshID: p.catalog.MeshID(), ListenAddress: p.config.Listen, Directory: p.directory,
 		EnableMDNS: p.config.MDNS, Authenticator: authenticator{peer: p}, Now: p.Now, Logger: p.logger,
@@ -256,7 +258,11 @@ func (p *Peer) startReplication() (err error) {
 	}
 	p.addCloser(p.replication.Close)
 	p.closers = append(p.closers, p.transport.Close)
-	if err := p.transport.Start(p.replication); err != nil {
+	var handler transport.Handler = p.replication
+	if options.WrapLinkHandler != nil {
+		handler = options.WrapLinkHandler(handler)
+	}
+	if err := p.transport.Start(handler); err != nil {
 		return err
 	}
 	p.replication.Start()

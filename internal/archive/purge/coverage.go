@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -192,9 +193,12 @@ func newVersion(permanode blob.Ref, head *fold.Head) completeness.Version {
 }
 
 // CheckReadable returns errcode.NotFound if a claim has purged versions, and none that stays has the tree root or is a bundle that may contain it.
-func (s *Service) CheckReadable(project claim.ProjectID, claimRef blob.Ref, root tree.Root) error {
+func (s *Service) CheckReadable(ctx context.Context, project claim.ProjectID, claimRef blob.Ref, root tree.Root) error {
 	if s.catalog.GetPurgeRevision() == 0 {
 		return nil
+	}
+	if err := s.listing.updateQueue(ctx, queueKey{project: project}); err != nil {
+		return err
 	}
 	return s.fold.Read(project, func(view *fold.View) error {
 		isNamed := view.MayHavePurged(claimRef)

@@ -154,5 +154,5 @@ func TestPurgedBytesAreNotReadableThroughAConcurrentMove(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	keeper.restart()
 	syncAll(keeper, follower)
-	testutil.RequireErrorIs(t, errcode.NotFound, keeper.Node.Purges().CheckReadable(keeper.getProjectID(), moveRef, moved.Content.Root))
+	testutil.RequireErrorIs(t, errcode.NotFound, keeper.Node.Purges().CheckReadable(t.Context(), keeper.getProjectID(), moveRef, moved.Content.Root))
 }

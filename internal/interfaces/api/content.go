@@ -63,7 +63,7 @@ func (s *Server) getContent(call *call) error {
 	if err := s.peer.Forwarding().RequireClaim(call.ctx, request.Project, request.claim); err != nil {
 		return err
 	}
-	if err := s.peer.Purges().CheckReadable(request.Project, request.claim, request.Root); err != nil {
+	if err := s.peer.Purges().CheckReadable(call.ctx, request.Project, request.claim, request.Root); err != nil {
 		return err
 	}
 	defer s.peer.Retention().BeginRead(request.Project, request.Root)()

@@ -302,23 +302,31 @@ func (a *attempt) storeSupport(ctx context.Context, result answer) error {
 	return a.fetchClaims(ctx, result.device, a.request.Project, refs)
 }
 
-// RequireClaim stores a claim that a forwarded listing has named ahead of the catch-up. It fails with errcode.CatchingUp
-// if no subscriber supplies it, and does nothing for a project that has caught up.
+// RequireClaim stores a claim that a forwarded listing has named ahead of the catch-up, and the lists of the purges that may
+// cover it. It fails with errcode.CatchingUp if no subscriber supplies them, and does nothing for a project that has caught up.
 func (c *Client) RequireClaim(ctx context.Context, project claim.ProjectID, ref blob.Ref) error {
 	if !c.MayForward(project) {
 		return nil
 	}
-	if _, isStored, err := c.options.Store.ForProject(project).Stat(ref); isStored || err != nil {
-		return err
+	var absent []blob.Ref
+	for _, required := range append(listPurgeLists(c.options.Catalog, project), ref) {
+		if _, isStored, err := c.options.Store.ForProject(project).Stat(required); err != nil {
+			return err
+		} else if !isStored {
+			absent = append(absent, required)
+		}
+	}
+	if len(absent) == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	for _, device := range c.listCandidates(project, c.getLastSource()) {
-		if c.fetchClaims(ctx, device, project, []blob.Ref{ref}) == nil {
+		if c.fetchClaims(ctx, device, project, absent) == nil {
 			return nil
 		}
 	}
-	return errcode.CatchingUp.Errorf("claim %s has not arrived, and this device is still catching up with the project", ref)
+	return errcode.CatchingUp.Errorf("claim %s has not arrived, and this device is still catching up with the project", absent[0])
 }
 
 func (c *Client) fetchClaims(ctx context.Context, device claim.DeviceID, project claim.ProjectID, refs []blob.Ref) error {

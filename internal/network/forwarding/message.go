@@ -56,6 +56,16 @@ func computePurgeDigest(known *catalog.Catalog, project claim.ProjectID) (digest
 	return digest
 }
 
+// listPurgeLists returns the claims that name the versions of the purges in force. A prune hides no listed version.
+func listPurgeLists(known *catalog.Catalog, project claim.ProjectID) (lists []blob.Ref) {
+	for _, purge := range known.ListPurges(project) {
+		if !purge.IsCanceled && !purge.IsPrune {
+			lists = append(lists, purge.Lists...)
+		}
+	}
+	return lists
+}
+
 func encodeMessage[Message lookupRequest | lookupResponse](coder *compression.Codec, message Message) ([]byte, error) {
 	plain, err := json.Marshal(message)
 	if err != nil {
