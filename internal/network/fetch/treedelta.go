@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,7 +24,6 @@ const (
 	// maxConcurrentDeltaCount bounds the encodings, the urgent decodings and the others, each of which may hold
 	// several times delta.MaxInputSize.
 	maxConcurrentDeltaCount = 2
-	maxCachedDeltaCount     = 32
 	// minDeltaLimit is the length up to which a delta is used however little it saves.
 	minDeltaLimit = 16 << 10
 	// A tree delta has one section for nodes and one for chunks.
@@ -45,9 +45,7 @@ func IsDelta(body []byte) bool { return bytes.HasPrefix(body, deltaMarker) }
 type deltaState struct {
 	encodeSemaphore, decodeSemaphore, urgentDecodeSemaphore chan struct{}
 
-	mutex sync.Mutex
-	// recent lists the last encodings, oldest first.
-	recent []*cachedDelta
+	cache deltaCache
 }
 
 func newDeltaState() *deltaState {
@@ -65,32 +63,9 @@ func (d *deltaState) acquireDecoder(isUrgent bool) (release func()) {
 	return sync.OnceFunc(func() { <-semaphore })
 }
 
-type cachedDelta struct {
-	key     treeKey
-	base    tree.Root
-	getBody func() ([]byte, error)
-}
-
 // getDelta returns a body with the blobs that a tree has beyond base, or nil. All requesters share one encoding.
 func (b *blobStore) getDelta(key treeKey, base tree.Root) []byte {
-	d := b.deltas
-	d.mutex.Lock()
-	index := slices.IndexFunc(d.recent, func(cached *cachedDelta) bool { return cached.key == key && cached.base == base })
-	if index < 0 {
-		getBody := sync.OnceValues(func() ([]byte, error) { return b.encodeTreeDelta(key, base) })
-		d.recent = append(slices.Delete(d.recent, 0, max(0, len(d.recent)+1-maxCachedDeltaCount)), &cachedDelta{key, base, getBody})
-		index = len(d.recent) - 1
-	}
-	entry := d.recent[index]
-	d.mutex.Unlock()
-	body, err := entry.getBody()
-	if err != nil && !errors.Is(err, delta.ErrTooLarge) {
-		// An absent blob may arrive.
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.recent = slices.DeleteFunc(d.recent, func(cached *cachedDelta) bool { return cached == entry })
-	}
-	return body
+	return b.deltas.cache.getBody(deltaKey{key, base.Ref}, func() ([]byte, error) { return b.encodeTreeDelta(key, base) })
 }
 
 // treeDifference holds, for each section and in file order, the blobs that only one of two trees has.
@@ -171,6 +146,11 @@ func (b *blobStore) encodeTreeDelta(key treeKey, base tree.Root) ([]byte, error)
 
 // concatenateBlobs reads stored blobs of at most delta.MaxInputSize bytes in all.
 func (b *blobStore) concatenateBlobs(project claim.ProjectID, refs []blob.Ref) (data []byte, sizes []int, err error) {
+	if last := b.store.Codec().GetLastBase(); len(refs) == 1 && refs[0] == last.Ref {
+		if _, isStored, _ := b.selectStore(project).Stat(last.Ref); isStored { // The read below reports an error.
+			return last.Data, []int{len(last.Data)}, nil
+		}
+	}
 	parts, totalSize := make([][]byte, len(refs)), 0
 	for index, ref := range refs {
 		if parts[index], err = b.selectStore(project).Read(ref); err != nil {
@@ -235,9 +215,9 @@ func (b *blobStore) decodeTreeDelta(key treeKey, body []byte) (records []store.R
 		return nil, fmt.Errorf("%w: %w", errUnrequestedBytes, err)
 	}
 	var received []compression.Payload
+	var baseData []byte // That of the chunks is the last.
 	for _, section := range sections {
-		baseData, _, err := b.concatenateBlobs(key.project, section.baseRefs)
-		if err != nil {
+		if baseData, _, err = b.concatenateBlobs(key.project, section.baseRefs); err != nil {
 			return nil, fmt.Errorf("%w: %w", errNoDelta, err)
 		}
 		targetSize := 0
@@ -252,8 +232,29 @@ func (b *blobStore) decodeTreeDelta(key treeKey, body []byte) (records []store.R
 			received, target = append(received, compression.Payload{Data: target[:size:size]}), target[size:]
 		}
 	}
-	if records, _, err = b.verifyTreeBlobs(key.root, received, 2*delta.MaxInputSize); err == nil && len(records) == 0 {
-		return nil, errUnrequestedBytes
+	records, isWhole, err := b.verifyTreeBlobs(key.root, received, 2*delta.MaxInputSize)
+	if err != nil || len(records) == 0 {
+		return nil, cmp.Or(err, errUnrequestedBytes)
 	}
-	return records, err
+	chunks := sections[chunkSection]
+	if len(chunks.baseRefs) != 1 || len(chunks.sizes) != 1 {
+		return records, nil
+	}
+	if isWhole && key.root.Depth == 0 && len(body) <= MaxInlineSize && len(sections[nodeSection].baseRefs) == 0 {
+		b.deltas.cache.putBody(deltaKey{key, chunks.baseRefs[0]}, slices.Clone(body)) // The neighbors are about to ask for it.
+	}
+	b.compressVersion(key.project, &records[len(records)-1], compression.Version{Ref: chunks.baseRefs[0], Data: baseData})
+	return records, nil
+}
+
+// compressVersion spares the store most of the compression of a chunk that is one of a series of similar versions.
+func (b *blobStore) compressVersion(project claim.ProjectID, record *store.Record, base compression.Version) {
+	located, err := b.selectStore(project).LocateBlobs([]blob.Ref{base.Ref})
+	if err != nil {
+		return // The write reports it.
+	}
+	version := compression.Version{Ref: record.Ref, Data: record.Data}
+	if payload := b.store.Codec().CompressVersion(version, base, int(located[0].StoredSize())); payload != nil {
+		record.Data, record.IsCompressed = payload, true
+	}
 }

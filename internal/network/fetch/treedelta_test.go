@@ -57,3 +57,29 @@ func FuzzDecodeTreeDelta(f *testing.F) {
 		}
 	})
 }
+
+func TestReceivedDeltasAreServedAgainAndStoredIntact(t *testing.T) {
+	author, keeper := newBlobStore(openStore(t), nil), newBlobStore(openStore(t), nil)
+	storeChunk := func(blobs *blobStore, chunk []byte) tree.Root {
+		root := tree.ComputeChunkRoot(chunk)
+		records := []store.Record{{Kind: store.KindContent, Ref: root.Ref, Data: chunk}}
+		testutil.RequireNoError(t, blobs.store.Write(t.Context(), store.WriteRequest{Records: records}))
+		return root
+	}
+	text := testutil.GenerateText(1, 300_000)
+	storeChunk(author, text)
+	base := storeChunk(keeper, text)
+	for offset := 0; offset < len(text); offset += 70_000 {
+		edited := slices.Concat(text[:offset], []byte("inserted"), text[offset:])
+		key := treeKey{root: storeChunk(author, edited)}
+		body := author.getDelta(key, base)
+		records, err := keeper.decodeTreeDelta(key, body)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, body, keeper.getDelta(key, base)) // The keeper could not encode it yet.
+
+		testutil.RequireNoError(t, keeper.writeRecords(key.project, store.WriteRequest{Records: records}))
+		actual, err := keeper.store.Read(key.root.Ref)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, true, bytes.Equal(edited, actual))
+	}
+}

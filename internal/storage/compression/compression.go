@@ -55,6 +55,7 @@ type Codec struct {
 	fastEncoders, defaultEncoders coderCache[zstd.Encoder]
 	decoders                      coderCache[zstd.Decoder]
 	hasher                        blob.Hasher
+	recentVersions                versionCache
 }
 
 // Compress returns the compressed payload of plain, or nil if plain should stay as it is. The caller may pass
@@ -63,6 +64,20 @@ func (c *Codec) Compress(plain []byte) []byte {
 	if len(plain) < minSize || !isLikelyCompressible(plain) {
 		return nil
 	}
+	compressed := c.appendFrame(binary.BigEndian.AppendUint32(pool.Get(len(plain))[:0], uint32(len(plain))), plain)
+	if !hasEnoughSaving(len(compressed), len(plain)) {
+		Release(compressed)
+		return nil
+	}
+	return compressed
+}
+
+func hasEnoughSaving(payloadSize, plainSize int) bool {
+	return payloadSize <= plainSize-plainSize/minSavingDivisor
+}
+
+// appendFrame appends plain as one zstd frame.
+func (c *Codec) appendFrame(buffer, plain []byte) []byte {
 	encoders, level := &c.defaultEncoders, zstd.SpeedDefault
 	if len(plain) <= maxFastLevelSize {
 		encoders, level = &c.fastEncoders, zstd.SpeedFastest
@@ -74,12 +89,7 @@ func (c *Codec) Compress(plain []byte) []byte {
 			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(windowSize), zstd.WithLowerEncoderMem(true)))
 	}
 	defer encoders.putCoder(encoder)
-	compressed := encoder.EncodeAll(plain, binary.BigEndian.AppendUint32(pool.Get(len(plain))[:0], uint32(len(plain))))
-	if len(compressed) > len(plain)-len(plain)/minSavingDivisor {
-		Release(compressed)
-		return nil
-	}
-	return compressed
+	return encoder.EncodeAll(plain, buffer)
 }
 
 // Release recycles a result of Compress, which may be nil.
