@@ -18,6 +18,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Writing more than the disk holds](small-disks.md)
 - [Verifying the medium](verifying-the-medium.md)
 - [Compressing blobs once](compression.md)
+- [Storing a series of versions](version-series.md)
 - [Private projects, readers and guests](private-projects.md)
 - [Scopes of blobs, and storage format 4](blob-scopes.md)
 - [Counting copies by physical disk](copies-by-disk.md)
