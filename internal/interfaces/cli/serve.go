@@ -67,6 +67,9 @@ func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
 	}
 	background := workqueue.NewGroup()
 	defer background.Close()
+	if os.Getenv("GOGC") == "" {
+		keepHeapHeadroom(background.Context(), defaultGCPercent)
+	}
 	background.Go(func() { releaseMemoryWhenIdle(background.Context()) })
 	// The mount outlasts a reopening of the peer. It ends first, so that the peer still learns of the last closes.
 	mountContext, stopMount := context.WithCancel(ctx)
