@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 var testPolicy = Policy{FreeLoad: 0.01, CostFactor: 100, MaxInterval: time.Second}
@@ -105,4 +106,25 @@ func TestMedianIgnoresOutliersAndFollowsAChange(t *testing.T) {
 	if median.Value() != 50*time.Millisecond {
 		t.Fatalf("expected 50ms, actual %v", median.Value())
 	}
+}
+
+func TestQueuePausesOnlyWhileItsFlowIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newTestQueue(&recorder{cost: 2 * time.Millisecond})
+		testutil.RequireEqual(t, false, queue.IsPausing())
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			addItems(queue, 1000, 2*time.Millisecond, Arrival{})
+		}()
+		pausingCount := 0
+		for range 100 {
+			if time.Sleep(15 * time.Millisecond); queue.IsPausing() {
+				pausingCount++
+			}
+		}
+		if <-done; pausingCount < 80 || queue.IsPausing() {
+			t.Fatalf("expected a pause at 80 of 100 samples and none at the end, actual %d and %t", pausingCount, queue.IsPausing())
+		}
+	})
 }

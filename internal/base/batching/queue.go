@@ -71,8 +71,7 @@ func (q *Queue[T]) Add(items []T, arrival Arrival) (mustRun bool) {
 		q.options.Probe.StartSample()
 	}
 	if len(q.items) == 0 {
-		cost := q.options.HiddenCost + q.cost.Value() + q.options.Probe.GetWait()/processorWaitDivisor
-		q.dueTime = now.Add(max(q.pacer.GetDueTime(cost).Sub(now), arrival.MinDelay))
+		q.dueTime = now.Add(max(q.pacer.GetDueTime(q.getCostLocked()).Sub(now), arrival.MinDelay))
 	}
 	q.items, q.size = append(q.items, items...), q.size+arrival.Size
 	if arrival.IsLast || q.size >= q.options.FullSize {
@@ -90,6 +89,17 @@ func (q *Queue[T]) Add(items []T, arrival Arrival) (mustRun bool) {
 	}
 	q.isRunning = true
 	return true
+}
+
+func (q *Queue[T]) getCostLocked() time.Duration {
+	return q.options.HiddenCost + q.cost.Value() + q.options.Probe.GetWait()/processorWaitDivisor
+}
+
+// IsPausing reports whether the queue is between two paced batches, so that a new item would wait.
+func (q *Queue[T]) IsPausing() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.pacer.GetDueTime(q.getCostLocked()).After(time.Now())
 }
 
 func (q *Queue[T]) startTimerLocked(delay time.Duration) {

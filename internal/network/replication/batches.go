@@ -11,7 +11,7 @@ import (
 // Each flow of claims may take 1.2% of a processor unbatched. That is little, because every device of the project
 // pays as much. An author's pause may be longer than a forwarder's: it is paid once, and spares all the others theirs.
 var (
-	forwardPolicy = batching.Policy{FreeLoad: 0.012, CostFactor: 300, MaxInterval: 250 * time.Millisecond}
+	forwardPolicy = batching.Policy{FreeLoad: 0.012, CostFactor: 150, MaxInterval: 250 * time.Millisecond}
 	authorPolicy  = batching.Policy{FreeLoad: 0.012, CostFactor: 600, MaxInterval: 250 * time.Millisecond}
 )
 
@@ -36,6 +36,15 @@ func newClaimQueue[T any](e *Engine, policy batching.Policy, process func([]T)) 
 
 func newPushQueues[T any](e *Engine, policy batching.Policy, process func([]T)) pushQueues[T] {
 	return pushQueues[T]{updates: newClaimQueue(e, policy, process), creations: newClaimQueue(e, policy, process)}
+}
+
+// selectFlows returns the queues for the claims of one arrival. While updates are paced too, a second flow would only
+// double the batches.
+func (q pushQueues[T]) selectFlows() pushQueues[T] {
+	if q.updates.IsPausing() {
+		q.creations = q.updates
+	}
+	return q
 }
 
 func (q pushQueues[T]) selectQueue(pushed *claim.Claim) *batching.Queue[T] {
@@ -90,11 +99,11 @@ func (e *Engine) queueReceivedLocked(subscribed *project, entries []*inboundClai
 		batching.Arrival
 		entries []*inboundClaim
 	}
-	arrivals := map[*batching.Queue[*inboundClaim]]arrival{}
+	arrivals, flows := map[*batching.Queue[*inboundClaim]]arrival{}, subscribed.pushedQueues.selectFlows()
 	for _, entry := range entries {
 		queue := subscribed.requestedQueue
 		if entry.isLive {
-			queue = subscribed.pushedQueues.selectQueue(entry.claim)
+			queue = flows.selectQueue(entry.claim)
 		}
 		next := arrivals[queue]
 		next.entries, next.Size, next.IsLast = append(next.entries, entry), next.Size+entry.memorySize, entry.endsCatchUp()
