@@ -37,8 +37,6 @@ const (
 	descriptorsPerWorker = 48
 	// retentionPauseFactor times the duration of a failed attempt to keep or pin the files passes before the next.
 	retentionPauseFactor = 50
-	// memoryReleaseInterval bounds the part of a large state file that is in memory.
-	memoryReleaseInterval = time.Second
 	// programTimeout is how long the first attempt waits for the files that other programs are writing.
 	programTimeout = 3 * time.Second
 )
@@ -61,9 +59,8 @@ type session struct {
 	retentionErr       error
 	retentionRetryTime time.Time
 	// retainedRules are those of the last attempt.
-	retainedRules     *ignore.Rules
-	memoryReleaseTime time.Time
-	startTime         time.Time
+	retainedRules *ignore.Rules
+	startTime     time.Time
 }
 
 // rootWatcher is a watcher that takes paths relative to rootPath.
@@ -164,10 +161,6 @@ func (s *session) runStep(ctx context.Context) error {
 		return err
 	}
 	s.answerPathQueries(queries)
-	if time.Since(s.memoryReleaseTime) > memoryReleaseInterval {
-		s.memoryReleaseTime = time.Now()
-		s.records.ReleaseMemory()
-	}
 	if s.engine.GetRules() != s.retainedRules {
 		s.runLocked(func() { s.hasRetainedFiles = false })
 	}

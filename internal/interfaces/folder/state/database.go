@@ -29,16 +29,3 @@ func openDatabase(path string, options Options) (*bbolt.DB, error) {
 	}
 	return bbolt.Open(path, 0o600, boltOptions)
 }
-
-// maxMappedSize is the size of the largest file that stays in the resident set. A scan reads all of it.
-const maxMappedSize = 32 << 20
-
-// ReleaseMemory makes the pages that have been read stop counting as the process's memory.
-func (s *Store) ReleaseMemory() {
-	s.runQuery(func(t transaction) error {
-		if size := t.tx.Size(); size > maxMappedSize {
-			releaseMapping(s.database.Info().Data, size)
-		}
-		return nil
-	})
-}

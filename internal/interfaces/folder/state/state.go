@@ -153,6 +153,7 @@ type Store struct {
 	Header      Header
 	savedHeader Header
 	database    *bbolt.DB
+	mapping     mappingReleaser
 	// snapshot is the read transaction that the queries between two commits share, or nil before the first.
 	snapshot *transaction
 	changes  map[ID]recordChange
@@ -185,6 +186,7 @@ func openFile(path string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.mapping.database = s.database
 	s.err = catchDamage(s.migrateFormat1)
 	s.runQuery(func(t transaction) error {
 		s.hasIntents = t.header.Get([]byte(intentsKey)) != nil || t.header.Get([]byte(installsKey)) != nil
@@ -225,7 +227,7 @@ func (s *Store) runQuery(query func(transaction) error) {
 	if s.err != nil {
 		return
 	}
-	s.err = catchDamage(func() error {
+	s.err = s.mapping.runAccess(func() error {
 		if err := s.acquireSnapshot(); err != nil || s.snapshot.header == nil {
 			return err
 		}
@@ -241,6 +243,7 @@ func (s *Store) acquireSnapshot() error {
 	if err == nil {
 		s.snapshot = &transaction{tx: tx} // Close must release tx even if openBuckets panics.
 		*s.snapshot = openBuckets(tx)
+		s.mapping.setFileSize(tx.Size())
 	}
 	return err
 }
@@ -300,7 +303,7 @@ func (s *Store) HasChanges() bool {
 // Commit saves Header and the changes atomically and durably, and replaces the intents. Queries see changes only afterwards.
 func (s *Store) Commit(intents ...Intent) error {
 	if s.err = cmp.Or(s.err, s.releaseSnapshot()); s.err == nil {
-		s.err = catchDamage(func() error {
+		s.err = s.mapping.runAccess(func() error {
 			return s.database.Update(func(tx *bbolt.Tx) error { return s.applyChanges(tx, intents) })
 		})
 	}
