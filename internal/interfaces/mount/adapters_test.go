@@ -104,7 +104,8 @@ func runInGuest() error {
 	if err := errors.Join(os.WriteFile(filepath.Join(directory, "init"), []byte(script), 0o755), pinThread()); err != nil {
 		return err
 	}
-	guest := exec.Command("linux.uml", "mem=2G", "rootfstype=hostfs", "rootflags=/", "ro", "quiet", "con=null", "con0=null,fd:1",
+	// The guest's own /dev would hide a temporary directory in /dev/shm.
+	guest := exec.Command("linux.uml", "mem=2G", "rootfstype=hostfs", "rootflags=/", "ro", "quiet", "devtmpfs.mount=0", "con=null", "con0=null,fd:1",
 		"init="+filepath.Join(directory, "init"), "uml_dir="+directory, "umid=guest")
 	var output strings.Builder
 	guest.Stdout, guest.SysProcAttr = io.MultiWriter(os.Stdout, &output), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
