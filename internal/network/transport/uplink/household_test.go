@@ -2,11 +2,19 @@ package uplink
 
 import (
 	"cmp"
+	"flag"
+	"slices"
 	"testing"
 	"time"
 )
 
 const millisecond = time.Millisecond
+
+// The limits of a case apply to the median of its seeds, whose bursts of edits differ. Each seed may miss them by
+// seedTolerance, and its edits may take maxExcessLatency longer than on an ideal link.
+const seedTolerance, maxExcessLatency = 0.15, 350 * millisecond
+
+var seedCount = flag.Uint64("seeds", 5, "number of seeds for each simulated household with random events")
 
 // householdCase has deviceCount devices on one link, each with bulk data to or from remoteCount fast devices.
 type householdCase struct {
@@ -26,8 +34,8 @@ type householdCase struct {
 	laterMegabits float64
 
 	// minShare is that of bulk data and edits together. The limits are for the median delay of the household's queue and
-	// the 99th percentile of edits. All three have defaults.
-	minShare                      float64
+	// the 99th percentile of edits. All have defaults. maxShare applies beside another program.
+	minShare, maxShare            float64
 	maxQueueDelay, maxEditLatency time.Duration
 }
 
@@ -95,6 +103,15 @@ func (c householdCase) start(s *simulation) {
 	}
 }
 
+// getMaxQueueDelay allows the queue that maxShare implies. The other program keeps its bytes in flight, so any share that
+// it loses lengthens its round trip in proportion.
+func (c householdCase) getMaxQueueDelay() time.Duration {
+	if c.maxQueueDelay == 0 && c.foreignQueue > 0 {
+		return time.Duration(float64(c.foreignQueue+competitorRoundTrip)/(1-c.maxShare)) - competitorRoundTrip
+	}
+	return cmp.Or(c.maxQueueDelay, 45*millisecond)
+}
+
 func (c householdCase) getMinShare() float64 {
 	if c.editRate > 0 {
 		return cmp.Or(c.minShare, 0.92)
@@ -121,7 +138,7 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 		"uplink, 100 ms of jitter":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, jitter: 100 * millisecond, minShare: 0.8},
 		"uplink, 8 links with jitter": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, jitter: 30 * millisecond, minShare: 0.9},
 		"uplink, foreign": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, foreignQueue: 900 * millisecond,
-			minShare: 0.1},
+			minShare: 0.1, maxShare: 0.16},
 		"uplink, falling": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, laterMegabits: 2,
 			minShare: 0.9, maxQueueDelay: 80 * millisecond},
 		"uplink, rising":           {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
@@ -129,7 +146,7 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 		"uplink, stalls":           {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, maxStall: 200 * millisecond, minShare: 0.8},
 		"uplink, late handshakes":  {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, initialQueue: 500 * millisecond},
 		"uplink, remote queues":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 24, remoteQueue: 200 * millisecond, minShare: 0.9, maxQueueDelay: 100 * millisecond},
-		"uplink, foreign starts":   {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignStart: 5 * time.Second, minShare: 0.1},
+		"uplink, foreign starts":   {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignStart: 5 * time.Second, minShare: 0.1, maxShare: 0.16},
 		"uplink, foreign ends":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignDuration: 7 * time.Second, maxQueueDelay: 45 * millisecond},
 		"uplink, rising at 600 ms": {isUpload: true, megabits: 2, deviceCount: 1, remoteCount: 1, roundTrip: 600 * millisecond, laterMegabits: 20, minShare: 0.75, maxQueueDelay: 120 * millisecond},
 		"downlink":                 {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
@@ -141,7 +158,7 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 		"downlink, 8 devices": {megabits: 20, deviceCount: 8, remoteCount: 4, editRate: 10},
 		"downlink, 48 links":  {megabits: 20, deviceCount: 6, remoteCount: 8, editRate: 14, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, isSporadic: true, minShare: 0.88},
 		"downlink, foreign": {megabits: 20, deviceCount: 1, remoteCount: 4, foreignQueue: 100 * millisecond,
-			minShare: 0.035},
+			minShare: 0.035, maxShare: 0.35, maxQueueDelay: 170 * millisecond},
 		"short buffer, uplink":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 2, editRate: 3, minShare: 0.88, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
 		"short buffer, lone":       {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, editRate: 3, roundTrip: 20 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
 		"short buffer, downlink":   {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
@@ -153,16 +170,70 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const duration = 30 * time.Second
-			s := runSimulation(t, 10*time.Second, duration, c.start)
-			share := float64(s.bulkBytes+s.editBytes) / (cmp.Or(c.laterMegabits, c.megabits) * 125e3 * duration.Seconds())
-			queueDelay, editLatency, documentLatency := computeQuantile(s.queueDelays, 0.5), computeQuantile(s.latencies, 0.99), computeQuantile(s.documentLatencies, 1)
-			t.Logf("share %.2f, queue delay %s, edits %s, documents %s, %d kB lost", share, queueDelay, editLatency, documentLatency, s.lostBytes/1000)
-			isQueueShort := queueDelay <= cmp.Or(c.maxQueueDelay, c.foreignQueue*5/4+45*millisecond)
-			isYielding := c.foreignQueue == 0 || c.foreignDuration > 0 || share < 0.35
-			if share < c.getMinShare() || !isYielding || !isQueueShort || editLatency > cmp.Or(c.maxEditLatency, 600*millisecond) || documentLatency > 2500*millisecond {
-				t.Errorf("expected the limits of %+v", c)
+			var results []householdResult
+			for seed := range c.countSeeds() {
+				results = append(results, c.runSeed(t, seed+1))
+				if result := results[seed]; !c.isWithinLimits(result, seedTolerance) {
+					t.Errorf("seed %d: expected about the limits of %+v, actual %+v", seed+1, c, result)
+				}
+			}
+			if median := computeMedianResult(results); !c.isWithinLimits(median, 0) {
+				t.Errorf("expected the limits of %+v, actual median %+v", c, median)
 			}
 		})
 	}
+}
+
+// countSeeds returns 1 for a case without random events.
+func (c householdCase) countSeeds() uint64 {
+	if c.editRate == 0 && c.jitter == 0 && c.maxStall == 0 && !c.isSporadic {
+		return 1
+	}
+	return *seedCount
+}
+
+// householdResult has the median of the queue delay, the 99th percentile of edits and the slowest document.
+type householdResult struct {
+	share                                    float64
+	queueDelay, editLatency, documentLatency time.Duration
+}
+
+func (c householdCase) runSeed(t *testing.T, seed uint64) householdResult {
+	const duration = 30 * time.Second
+	s := runSimulation(t, seed, 10*time.Second, duration, c.start)
+	r := householdResult{
+		share:      float64(s.bulkBytes+s.editBytes) / (cmp.Or(c.laterMegabits, c.megabits) * 125e3 * duration.Seconds()),
+		queueDelay: computeQuantile(s.queueDelays, 0.5), editLatency: computeQuantile(s.latencies, 0.99), documentLatency: computeQuantile(s.documentLatencies, 1),
+	}
+	t.Logf("share %.3f, queue delay %s, edits %s, documents %s, %d kB lost", r.share, r.queueDelay, r.editLatency, r.documentLatency, s.lostBytes/1000)
+	if ideal := computeQuantile(s.computeIdealLatencies(c.megabits*125e3), 0.99); r.editLatency > ideal+maxExcessLatency {
+		t.Errorf("seed %d: expected edits within %s of the ideal %s, actual %s", seed, maxExcessLatency, ideal, r.editLatency)
+	}
+	return r
+}
+
+// isWithinLimits extends each duration's limit by the factor tolerance, and the share's by a fifth of it.
+func (c householdCase) isWithinLimits(r householdResult, tolerance float64) bool {
+	isBelow := func(value, limit time.Duration) bool { return float64(value) <= float64(limit)*(1+tolerance) }
+	isYielding := c.maxShare == 0 || r.share < c.maxShare
+	return r.share >= c.getMinShare()*(1-tolerance/5) && isYielding && isBelow(r.queueDelay, c.getMaxQueueDelay()) &&
+		isBelow(r.editLatency, cmp.Or(c.maxEditLatency, 600*millisecond)) && isBelow(r.documentLatency, 2500*millisecond)
+}
+
+func computeMedianResult(results []householdResult) householdResult {
+	return householdResult{
+		share:           computeMedian(results, func(r householdResult) float64 { return r.share }),
+		queueDelay:      computeMedian(results, func(r householdResult) time.Duration { return r.queueDelay }),
+		editLatency:     computeMedian(results, func(r householdResult) time.Duration { return r.editLatency }),
+		documentLatency: computeMedian(results, func(r householdResult) time.Duration { return r.documentLatency }),
+	}
+}
+
+func computeMedian[Value cmp.Ordered](results []householdResult, getValue func(householdResult) Value) Value {
+	values := make([]Value, len(results))
+	for index, result := range results {
+		values[index] = getValue(result)
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
 }

@@ -26,7 +26,7 @@ func requireAtMost(t *testing.T, name string, limit time.Duration, values []time
 func TestSmallEditOvertakesADocument(t *testing.T) {
 	for name, linkIndex := range map[string]int{"on its link": 0, "on another link": 1} {
 		t.Run(name, func(t *testing.T) {
-			s := runSimulation(t, 0, 10*time.Second, func(s *simulation) {
+			s := runSimulation(t, 1, 0, 10*time.Second, func(s *simulation) {
 				links := s.addSharedLinks(20, 2)
 				links[0].sendEdit(8_000_000)
 				s.runAfter(time.Second, func() { links[linkIndex].sendEdit(20_000) })
@@ -38,7 +38,7 @@ func TestSmallEditOvertakesADocument(t *testing.T) {
 }
 
 func TestEditsOfAnIdleFastDeviceAreNotHeldBack(t *testing.T) {
-	s := runSimulation(t, 0, time.Second, func(s *simulation) {
+	s := runSimulation(t, 1, 0, time.Second, func(s *simulation) {
 		for _, link := range s.addSharedLinks(500, 16) {
 			link.sendEdit(300_000)
 		}
@@ -54,7 +54,7 @@ func TestSlowOrDeadReceiverDoesNotSlowOtherLinks(t *testing.T) {
 	}
 	for name, applyFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			s := runSimulation(t, 5*time.Second, 10*time.Second, func(s *simulation) {
+			s := runSimulation(t, 1, 5*time.Second, 10*time.Second, func(s *simulation) {
 				links := s.addSharedLinks(100, 3)
 				links[0].fillWithBulk(0)
 				links[1].fillWithBulk(1 << 30)
@@ -71,7 +71,7 @@ func TestSlowOrDeadReceiverDoesNotSlowOtherLinks(t *testing.T) {
 
 func TestBulkTransferWithFewerBytesGoesFirstAcrossLinks(t *testing.T) {
 	var links []*simulatedLink
-	runSimulation(t, 0, 30*time.Second, func(s *simulation) {
+	runSimulation(t, 1, 0, 30*time.Second, func(s *simulation) {
 		links = s.addSharedLinks(20, 2)
 		links[0].fillWithBulk(1 << 30)
 		links[1].fillWithBulk(1 << 20)
@@ -82,7 +82,7 @@ func TestBulkTransferWithFewerBytesGoesFirstAcrossLinks(t *testing.T) {
 }
 
 func TestAgeingEndsTheWaitOfADocument(t *testing.T) {
-	s := runSimulation(t, 0, 20*time.Second, func(s *simulation) {
+	s := runSimulation(t, 1, 0, 20*time.Second, func(s *simulation) {
 		links := s.addSharedLinks(20, 1)
 		s.sendEdits(links, 50) // They alone exceed the uplink's rate.
 		s.runAfter(time.Second, func() { links[0].sendEdit(1_000_000) })
@@ -107,7 +107,7 @@ func TestUnfinishedMessagesStayWithinTheReceiversLimit(t *testing.T) {
 	const messageCount = 20
 	var link *simulatedLink
 	maxCost := 0
-	runSimulation(t, 0, time.Minute, func(s *simulation) {
+	runSimulation(t, 1, 0, time.Minute, func(s *simulation) {
 		link = s.addSharedLinks(100, 1)[0]
 		for index := range messageCount { // Each outranks those before it.
 			s.runAfter(time.Duration(index)*100*millisecond, func() {

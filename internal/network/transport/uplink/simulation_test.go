@@ -13,6 +13,11 @@ import (
 // blockOverhead is the size of the headers of a block, its yamux frame and its TLS record.
 const blockOverhead = 22 + 12 + 22
 
+// maxEditSize separates edits from documents.
+const maxEditSize = 300_000
+
+const competitorRoundTrip = 40 * time.Millisecond
+
 // testData backs all simulated messages.
 var testData = make([]byte, 16<<20)
 
@@ -54,6 +59,7 @@ type simulation struct {
 	random, jitterRandom            *rand.Rand
 	measureTime, endTime            time.Time
 	bulkBytes, editBytes, lostBytes int
+	arrivals                        []editArrival
 	// latencies has those of edits up to 300 kB, and documentLatencies those of larger ones.
 	latencies, documentLatencies, queueDelays []time.Duration
 }
@@ -85,10 +91,10 @@ type pendingBlock struct {
 	class Class
 }
 
-func runSimulation(t *testing.T, warmUp, duration time.Duration, start func(*simulation)) (s *simulation) {
+func runSimulation(t *testing.T, seed uint64, warmUp, duration time.Duration, start func(*simulation)) (s *simulation) {
 	synctest.Test(t, func(*testing.T) {
-		s = &simulation{random: rand.New(rand.NewPCG(1, 2)), measureTime: time.Now().Add(warmUp), endTime: time.Now().Add(warmUp + duration)}
-		s.jitterRandom = rand.New(rand.NewPCG(3, 4))
+		s = &simulation{random: rand.New(rand.NewPCG(seed, 2)), measureTime: time.Now().Add(warmUp), endTime: time.Now().Add(warmUp + duration)}
+		s.jitterRandom = rand.New(rand.NewPCG(seed+2, 4))
 		s.wake = make(chan struct{}, 1)
 		start(s)
 		s.runCallbacks()
@@ -258,7 +264,7 @@ func (s *simulation) recordBlock(block Block) {
 		s.bulkBytes += len(block.Data)
 		return
 	}
-	if s.editBytes += len(block.Data); block.IsLast && priority.Size > 300_000 {
+	if s.editBytes += len(block.Data); block.IsLast && priority.Size > maxEditSize {
 		s.documentLatencies = append(s.documentLatencies, time.Since(priority.Start))
 	} else if block.IsLast {
 		s.latencies = append(s.latencies, time.Since(priority.Start))
@@ -266,6 +272,7 @@ func (s *simulation) recordBlock(block Block) {
 }
 
 func (l *simulatedLink) sendEdit(size int) {
+	l.simulation.arrivals = append(l.simulation.arrivals, editArrival{time.Now(), size, l.delay})
 	l.queues[ClassEdit].Enqueue(&Message{Data: testData[:size], Priority: Priority{Class: ClassEdit, Size: int64(size)}})
 }
 
@@ -320,7 +327,7 @@ func (s *simulation) sampleQueueDelay(target *bottleneck) {
 
 // runCompetitor is another program that keeps the bytes in flight that give target queueDelay, until endTime.
 func (s *simulation) runCompetitor(target *bottleneck, queueDelay time.Duration, endTime time.Time) {
-	const roundTrip, segmentSize = 40 * time.Millisecond, 15_000
+	const roundTrip, segmentSize = competitorRoundTrip, 15_000
 	var sendSegment func()
 	sendSegment = func() {
 		if time.Now().Before(endTime) {

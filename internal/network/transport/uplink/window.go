@@ -21,8 +21,12 @@ const (
 	nearRoundTripDivisor, maxBlockDelay = 20, 30 * time.Millisecond
 	// After a rest, the first sample without a queue takes a window to restartShare of its part of the path's rate.
 	restartShare = 0.7
-	// The queue of an edit leaves a paused window pausedShare of that part, so that it fills the link soon afterwards.
-	pausedShare = 0.7
+	// The queue of an edit leaves a paused window a share of that part, so that it fills the link soon afterwards.
+	nearPausedShare, farPausedShare = 0.8, 0.9
+	// In one round trip, all windows of a bottleneck together fill a share of the distance to the target.
+	nearApproachShare, farApproachShare = 0.5, 0.8
+	// A far link has few round trips between two edits. The shares change from near to far between these round trips.
+	maxNearRoundTrip, minFarRoundTrip = 20 * time.Millisecond, 150 * time.Millisecond
 
 	// A delay that stays above the target for foreignQueueDuration while a window is at its minimum is another program's
 	// queue. The window then admits competingRate, in bytes per second, until the delay falls or the wall clock reaches
@@ -72,6 +76,11 @@ type delaySample struct {
 // getFairSize returns the size at which a window has its part of the path's rate, or 0 if that is unknown.
 func (s delaySample) getFairSize(target time.Duration) float64 {
 	return s.pathRate * (s.baseRoundTrip + target).Seconds() / float64(s.shareCount)
+}
+
+func (s delaySample) interpolateByDistance(near, far float64) float64 {
+	position := float64(s.baseRoundTrip-maxNearRoundTrip) / float64(minFarRoundTrip-maxNearRoundTrip)
+	return near + (far-near)*min(max(position, 0), 1)
 }
 
 // window bounds the bytes in flight, by additive increase and multiplicative decrease on the queue delay.
@@ -180,8 +189,8 @@ func (w *window) increase(sample delaySample, target time.Duration) {
 	}
 	increment := min(w.increment/float64(sample.shareCount), w.size*maxIncrementRatio)
 	roundTrip := sample.baseRoundTrip + w.targetDelay/2
-	// This much more in all windows of the bottleneck fills half of the distance to the target.
-	increment += w.size * float64(target-sample.queueDelay) / float64(2*roundTrip)
+	approachShare := sample.interpolateByDistance(nearApproachShare, farApproachShare)
+	increment += w.size * approachShare * float64(target-sample.queueDelay) / float64(roundTrip)
 	if roundCount := float64(sample.now.Sub(w.queueTime))/float64(roundTrip) - quietRoundCount; roundCount > 0 {
 		ratio := min(minGrowthRatio*math.Exp2(roundCount/growthRoundCount), 1)
 		if !w.decreaseTime.IsZero() {
@@ -205,6 +214,7 @@ func (w *window) decrease(sample delaySample, target time.Duration, inFlight flo
 	ratio := max(float64(remaining)/float64(sample.baseRoundTrip+w.minExcessDelay), minDecreaseRatio)
 	minSize := w.minSize
 	if sample.isPaused {
+		pausedShare := sample.interpolateByDistance(nearPausedShare, farPausedShare)
 		minSize = max(minSize, min(w.size, pausedShare*sample.getFairSize(target)))
 	}
 	w.size = max(min(w.size, 2*inFlight)*ratio, minSize)
