@@ -15,6 +15,9 @@ const (
 	// the latest is dialSampleLifetime old.
 	maxDialSampleCount, overloadSampleCount = 12, 4
 	dialSampleLifetime                      = 30 * time.Second
+	// If most of those took over congestedDialDuration, leases start a dial only while fewer than maxCongestedDialCount
+	// run. Late content causes leases, whose links make content later still. This bounds them by the rate of the dials.
+	congestedDialDuration, maxCongestedDialCount = 1500 * time.Millisecond, 1
 )
 
 // dialSamples holds the durations of the last successful dials. If all recent ones were slow, the cause is probably this
@@ -27,6 +30,12 @@ type dialSamples struct {
 func (s *dialSamples) addSample(duration time.Duration, now time.Time) {
 	s.durations = append(s.durations[max(0, len(s.durations)+1-maxDialSampleCount):], duration)
 	s.expiry = now.Add(dialSampleLifetime)
+}
+
+func (s *dialSamples) isCongested(now time.Time) bool {
+	count := len(s.durations)
+	return count >= overloadSampleCount && now.Before(s.expiry) &&
+		slices.Sorted(slices.Values(s.durations[count-overloadSampleCount:]))[1] > congestedDialDuration
 }
 
 // computeSlowDialDelay returns how long a ring waits for a dial before it also dials later successors.

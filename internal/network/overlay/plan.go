@@ -29,6 +29,7 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 	for ring := range s.iterateRings {
 		builder.addRing(ring, builder.Neighbors)
 	}
+	ringDialCount := len(builder.dueDials)
 	for leased, expiry := range s.leases {
 		selected := builder.Neighbors
 		if leased.isContentOnly {
@@ -39,6 +40,10 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 		} else {
 			builder.addRing(ring{project: leased.Project, successors: []*candidate{s.getCandidate(leased.Device)}}, selected)
 		}
+	}
+	if s.dialSamples.isCongested(now) {
+		builder.limitLeaseDials(ringDialCount, maxCongestedDialCount-s.countLeaseDials())
+		builder.scheduleUpdate(s.dialSamples.expiry)
 	}
 	slices.SortStableFunc(builder.dueDials, func(a, b dueDial) int { return cmp.Compare(a.priority, b.priority) })
 	for _, dial := range builder.dueDials {
@@ -56,6 +61,22 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 		}
 	}
 	return builder.Plan
+}
+
+// countLeaseDials counts the running first dials of leased devices. Retries of those that are off cost little.
+func (s *Selector) countLeaseDials() int {
+	dialed := map[claim.DeviceID]bool{}
+	for leased := range s.leases {
+		if member := s.getCandidate(leased.Device); member.isDialing && !member.hasFailed() {
+			dialed[leased.Device] = true
+		}
+	}
+	return len(dialed)
+}
+
+// limitLeaseDials keeps maxCount of the dueDials from startIndex on.
+func (b *planBuilder) limitLeaseDials(startIndex, maxCount int) {
+	b.dueDials = b.dueDials[:min(len(b.dueDials), startIndex+max(maxCount, 0))]
 }
 
 type dueDial struct {
