@@ -7,4 +7,6 @@
   The body of the version listed it as a new node and as a new chunk. The receiver took the repetition for an unrequested blob, closed the link, and sent the same request on the next one.
 - **Fix:** A body has each blob once. After a wrong body, the tree is fetched node by node, so no fault of that kind can block it.
 - **Wrong guesses:** A full disk; an eviction of the last copy; versions that a full queue had dropped; that every large member shares nodes with its bundle.
+- **The fix broke `TestWrongDeltasAreRefused`.** Its member offered a tree and served it only as a delta, never as blobs, which no real holder does. It now repeats the wrong delta and serves the blob,
+  and then serves a further version only as a correct delta, which keeps the check that the test's encoding is right.
 - **Tests:** `TestBlobThatIsBothNodeAndLeafIsSentOnce`, `TestTreeWithAWrongDeltaIsFetchedByItsNodes`. The seed itself does not fix the timing, so that run cannot be repeated.

@@ -41,10 +41,10 @@ func compressRepeated(t *testing.T, data []byte, repeatCount int) []byte {
 	return frame.Bytes()
 }
 
-// signEdit returns a claim that replaces the content of the file that previous created.
-func signEdit(t *testing.T, member *wiretest.Member, previous *claim.Claim, root tree.Root) *claim.Claim {
+// signEdit returns a claim that supersedes previous and sets the content of the file that created added.
+func signEdit(t *testing.T, member *wiretest.Member, created, previous *claim.Claim, root tree.Root) *claim.Claim {
 	operation := claim.Operation{
-		Permanode: previous.ListReferences()[0].Permanode, Key: claim.KeyContent, Value: claim.Content{Root: root}.Encode(), Supersedes: []blob.Ref{previous.Ref},
+		Permanode: created.ListReferences()[0].Permanode, Key: claim.KeyContent, Value: claim.Content{Root: root}.Encode(), Supersedes: []blob.Ref{previous.Ref},
 	}
 	signed, err := claim.Sign(claim.Body{Project: member.Project, Timestamp: previous.Timestamp + 1, Nonce: claim.NewNonce(), Operations: []claim.Operation{operation}}, member.Key)
 	testutil.RequireNoError(t, err)
@@ -79,7 +79,7 @@ func TestWrongDeltasAreRefused(t *testing.T) {
 						link.Send(transport.ClassControl, wiretest.EncodeWithID(wiretest.TypeReply, decoder.ReadUvarint(), wiretest.EncodeBlobs(items...)))
 					})
 				}
-				edit := signEdit(t, member, created, tree.ComputeChunkRoot(expected))
+				edit := signEdit(t, member, created, created, tree.ComputeChunkRoot(expected))
 				push := wiretest.EncodePush(edit.Data)
 				if serveDelta(wrong); isInline {
 					serveDelta(nil)
@@ -93,9 +93,19 @@ func TestWrongDeltasAreRefused(t *testing.T) {
 				testutil.RequireNoError(t, neighborLink.Err()) // The target may have forwarded the delta, but is not its author.
 				requireAbsent(t, member, expected, slices.Concat(base, []byte("9876543210")), expected[:size-1])
 
-				serveDelta(correct)
-				member.Connect(t)
+				if serveDelta(correct); !isInline {
+					// A source may repeat a wrong reply, so the target now requests the tree's blobs instead of its body.
+					blobSet{blob.ComputeRef(expected): expected}.serveBlobs(member, nil)
+					serveDelta(wrong)
+				}
+				link = member.Connect(t)
 				member.Neighbor.WaitForFile(member.Project, "file", expected)
+
+				// The member serves the next version only as a delta, so the target still accepts correct ones from it.
+				next := slices.Concat(expected, addition)
+				serveDelta(encodeChunkDelta(blob.ComputeRef(expected), []uint64{uint64(len(next))}, len(expected), compressRepeated(t, addition, 1)))
+				link.Send(transport.ClassControl, wiretest.EncodePush(signEdit(t, member, created, edit, tree.ComputeChunkRoot(next)).Data))
+				member.Neighbor.WaitForFile(member.Project, "file", next)
 			})
 		}
 	}
