@@ -56,6 +56,7 @@ func NewMesh(t testing.TB, nodeCount int) *Mesh {
 	result, err := peer.Init(peer.InitOptions{Directory: founder.Options.Directory, DeviceName: "peer0", ChunkSize: ChunkSize, Config: NewConfig()})
 	testutil.RequireNoError(t, err)
 	founder.Start()
+	founder.waitForCatalog()
 	mesh := &Mesh{Nodes: []*Node{founder}, RecoveryKeyPath: result.RecoveryKeyPath, t: t}
 	for range nodeCount - 1 {
 		mesh.AddNode(founder, peer.InviteOptions{})
@@ -63,7 +64,7 @@ func NewMesh(t testing.TB, nodeCount int) *Mesh {
 	return mesh
 }
 
-// AddNode joins and starts one more peer, with an invite from issuer.
+// AddNode joins and starts one more peer, with an invite from issuer, and waits until it has the catalog.
 func (m *Mesh) AddNode(issuer *Node, options peer.InviteOptions) *Node {
 	m.t.Helper()
 	invite, err := issuer.CreateInvite(options)
@@ -73,6 +74,7 @@ func (m *Mesh) AddNode(issuer *Node, options peer.InviteOptions) *Node {
 	_, err = peer.Join(m.t.Context(), peer.JoinOptions{Directory: node.Options.Directory, Invite: invite, DeviceName: name, Config: NewConfig()})
 	testutil.RequireNoError(m.t, err)
 	node.Start()
+	node.waitForCatalog()
 	m.Nodes = append(m.Nodes, node)
 	return node
 }
@@ -125,6 +127,12 @@ func (n *Node) Start() {
 		n.Peer, err = peer.Open(n.Options)
 	}
 	testutil.RequireNoError(n.t, err)
+}
+
+// waitForCatalog outlasts the short wait after which a command is refused because the catalog is catching up.
+func (n *Node) waitForCatalog() {
+	n.t.Helper()
+	testutil.WaitUntil(n.t, func() error { return n.Replication().WaitUntilReady(n.t.Context(), n.Catalog().ProjectID()) })
 }
 
 func (n *Node) assignAddress() {
