@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -18,6 +19,11 @@ func TestCtrlCThatAlsoKillsTheProducerSavesNothing(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "pmesh")
 	testutil.RunProgram(t, "go", "build", "-o", program, "../../../cmd/pmesh")
 	runner.server.WriteFile("film/x", "original")
+	// A test that was started in the background ignores SIGINT. Its children inherit that, but not a handler.
+	if interrupts := make(chan os.Signal, 1); signal.Ignored(os.Interrupt) {
+		signal.Notify(interrupts, os.Interrupt)
+		defer signal.Stop(interrupts)
+	}
 	for range 50 {
 		reader, writer, err := os.Pipe()
 		testutil.RequireNoError(t, err)

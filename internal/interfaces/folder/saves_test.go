@@ -122,7 +122,8 @@ func TestShiftedTimesAreNoEdits(t *testing.T) {
 }
 
 func TestLockFilesAreNotSynced(t *testing.T) {
-	a, b := startPair(t, linux, snapshot{"cut.prproj": "v1"})
+	// Beside cut.prproj, cut.prlock would take a lock, which b shows by a generated file until some time after its end.
+	a, b := startPair(t, linux, snapshot{"other.prproj": "v1"})
 	for index := range 50 {
 		b.setConnected(index/10%2 == 0)
 		// No default rule covers the last name, so it is published whenever a scan finds it.
@@ -138,7 +139,7 @@ func TestLockFilesAreNotSynced(t *testing.T) {
 			a.scanFolder()
 		}
 	}
-	expectFiles(snapshot{"cut.prproj": "v1"}, a, b)
+	expectFiles(snapshot{"other.prproj": "v1"}, a, b)
 	_, err := b.node.Namespace().ListHistory(t.Context(), b.project, "cut.prlock")
 	testutil.RequireEqual(t, errcode.NotFound, errcode.Classify(err))
 }
