@@ -79,3 +79,50 @@ All of these passed, with a load average of about 200 on 32 cores. That names no
 | `TestFullPoolGivesEachFileOneCopyFirstAndRecoversWhenHostsJoin` | 50 |
 
 The two failures with `-race` were not repeated.
+
+## Second sweep
+
+A second full run failed on one rare test. This sweep ran on 22 shared cores with load averages of 100 to 700, so it got few runs: the
+whole suite needs about 2,400 s of processor time. Runs used random order and a `GOMAXPROCS` of 2, 8 or 32. Short tests were repeated
+within a run, up to 200 times.
+
+Between two builds, `go test -overlay` added a hook to `sync.Mutex.Lock` and `sync.RWMutex`. It put one in 32 callers in this module to
+sleep for 0.2 to 26 ms, and then spared that call site for 150 times as long. Any failure under it is possible in a normal run, since the
+kernel can pause a thread anywhere.
+
+### Causes in the product
+
+| Test | Failures | Cause | Fix |
+| --- | --- | --- | --- |
+| `TestDescriptorsOfNewAndMovedEntriesAreReleased` | 23 of 1,600 | The overflow flag was set while the old source closed, so a restart was followed by a second full scan. | A new source clears the flag. 0 of 1,600. |
+| `TestFetchOfAFollowerIsShownAsATransfer` | 1 | A change of the route aborted the request of "Fetch now" before the peer had recorded it, and the click was lost. | The page first sends `POST /v1/fetch?background=true`, which it never aborts. The test clicks both controls in one task. |
+| `TestEndedPurgeIsNotOfferedForACancel` | 1 | If a poll met a restarting device, the page listed the purge as pending for 5 minutes. | It asks again at doubling intervals. The test forces such a poll. |
+
+### Causes in the tests
+
+| Test | Failures | Cause | Replacement |
+| --- | --- | --- | --- |
+| `TestExportReportsDamageInsideTheStream` | 17 of 300 | The push of a save reads its content in the background, and found the damage first. The export then rightly failed before its first byte, but said that the content was "still arriving". | The API's tests damage a stopped peer, and this one checks both outcomes. The error now says that the file waits for another device. |
+| `TestPinOfMoreFilesThanTheQueueHolds` | 3 | The project's count of incomplete versions falls a moment after the files are complete. | It checks every file right after `wait`, and then waits for the count. |
+| `TestProgressSurvivesARestart` | 2 | A paused device finds a file unavailable after 3.5 s, and the file then has no bar. | It reads the project's bar. |
+| `TestReplacedVersionThatNoDeviceHasHoldsNothingBack` | 1 | Presumably a keeper stored content that it had received, once its disk had space. | The keepers are stopped first. |
+| `TestLockFilesAreNotSynced` | 1 | Its lock file took a real lock, which the other device shows by a generated file until a moment after its end. | The lock file names no existing file. |
+| Two tests of `pool` | 3 | A command is refused once the catalog has been catching up for 2 s. | `peertest` waits for each new peer's catalog. |
+| `TestCtrlCThatAlsoKillsTheProducerSavesNothing` | 1 | A test binary that a script starts in the background ignores SIGINT, and its children inherited that. | It installs a handler then. |
+
+The other users of `FlipStoredBit` were read. They damage a stopped peer, wait until another peer has the file, or expect the same
+result whoever finds the damage.
+
+### Not changed
+
+These failed once each at a load of 400 to 700.
+
+- `TestOnlyTheGroupOfALargePoolServesAProject` counted 109 copies instead of 90, in a run of 245 s. The cause was not confirmed.
+- Timeouts of the product: 15 s for ffmpeg in `TestGridShowsClipsAndSequencesWithTheirProperties`, 4 s for a silent host in
+  `TestEvictDropAndReclaimSpareThePoolsCopies`, and the wait for a new project in `TestReaderWithoutUnsentWorkKeepsReceiving`.
+- `TestReadsOfUnavailableFilesEndWhileOtherContentArrives` exceeded its minute.
+
+### What did not work
+
+- Delays at one lock in 4. On a busy machine each sleep also costs a wait for a processor, and packages exceeded 15 minutes.
+- Sharing the seeds of the folder simulation among goroutines. Each history seeds the process's `crypto/rand`, so it needs processes.
