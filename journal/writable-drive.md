@@ -83,7 +83,7 @@ follows appending writes instead of reading the file again. A file that was only
 | Check | Result |
 | --- | --- |
 | `TestRandomOperationsMatchAPlainDirectory`, with restarts, remounts and pauses | 48 seeds pass; 4 run by default |
-| The same on processes, with SIGKILL of the peer and the mount, a full ext4 disk and pauses | 1 seed runs by default, and its repeats found the last bug below. Since the fix it has passed 90 times, and of 72 runs of 24 seeds [one failed](bugs/bug-drive-conflict-after-renames.md). |
+| The same on processes, with SIGKILL of the peer and the mount, a full ext4 disk and pauses | 1 seed runs by default, and its repeats found the last bug below. Since the fix it has passed 90 times, and of 72 runs of 24 seeds one failed, by a [bug that is fixed](bugs/bug-drive-conflict-after-renames.md). |
 | A simulated power cut at each change of the disk | Passes; 30 sampled states run by default |
 | `fio --verify`, with `psync` and `mmap` | No error; the other peer has equal files |
 | `fsx`, pjdfstest, Blender and melt | See [the adapters](drive-adapters.md#checks) |

@@ -262,7 +262,7 @@ func (d *Drive) failSaveLocked(next *save, err error) {
 func (d *Drive) finishSaveLocked(next *save, published version) {
 	s := next.file.slot
 	if !next.state.hasSourceBytes() {
-		d.markSlotLoadedLocked(s, published)
+		d.markSavedLocked(s, published)
 	}
 	d.setBaseLocked(s, published)
 	s.removeRuns(func(run changeRun) bool { return slices.Contains(next.runs, run) })
@@ -278,7 +278,7 @@ func (d *Drive) finishSaveLocked(next *save, published version) {
 func (d *Drive) setBaseLocked(s *slot, published version) {
 	// A change of only the attributes does not load the bytes.
 	if !published.isZero() && published.Content.Root != s.base.Content.Root {
-		d.markSlotLoadedLocked(s, published)
+		d.markSavedLocked(s, published)
 	}
 	s.base, s.loadedClaim, s.failure, s.retryTime, s.retryDelay = published, blob.Ref{}, nil, time.Time{}, 0
 	d.changes.addSlot(s)

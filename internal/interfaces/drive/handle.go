@@ -74,7 +74,9 @@ func (d *Drive) openFileLocked(ctx context.Context, request OpenRequest) (result
 	case request.IsWriter && n != nil:
 		d.ensureSlotLocked(n)
 	case !request.IsWriter && !opened.isIndexer:
-		if d.markLoadedLocked(f.Project, f.Source); n != nil && n.bundle == nil && !f.Source.isZero() {
+		d.markLoadedLocked(f.Project, f.Source)
+		isRenamed := n != nil && n.slot != nil && n.slot.base.Permanode != f.Source.Permanode
+		if n != nil && n.bundle == nil && !f.Source.isZero() && !isRenamed {
 			d.markNameLoadedLocked(directoryKey{n.project, n.parent.permanode}, n.name, f.Source)
 		}
 	}

@@ -20,18 +20,24 @@ type loadedVersion struct {
 	Claim blob.Ref
 	// Ref is that of its tree.
 	Ref blob.Ref
+	// IsSaved is set if the drive has published it.
+	IsSaved bool `json:",omitzero"`
 }
 
-// markLoadedLocked records that a program has the bytes of source, which may be zero.
+// markLoadedLocked records that a program has read source, which may be zero. A backup or an open file can still have
+// a version that the drive's own save has replaced. Reading that must not make the next save conflict with that save.
 func (d *Drive) markLoadedLocked(project claim.ProjectID, source version) {
 	if source.isZero() || source.IsConflict {
 		return
 	}
-	key, loaded := loadedKey{project, source.Permanode}, loadedVersion{Claim: source.Claim, Ref: source.Content.Root.Ref}
-	if source.MemberPath != "" {
-		loaded.Ref = source.BundleRoot.Ref
+	key, root := loadedKey{project, source.Permanode}, source.getOwnerRoot()
+	if previous, _ := d.loaded.Peek(key); previous.IsSaved && previous.Ref != root.Ref {
+		// After an error, the next save conflicts, which loses nothing.
+		if isCurrent, _ := d.peer.Fold().IsCurrent(project, source.Permanode, root); !isCurrent {
+			return
+		}
 	}
-	d.setLoadedLocked(key, loaded)
+	d.setLoadedLocked(key, loadedVersion{Claim: source.Claim, Ref: root.Ref})
 }
 
 // newNameKey returns the key under which a name keeps what was loaded through it, after that file has gone.
@@ -44,9 +50,13 @@ func (d *Drive) markNameLoadedLocked(parent directoryKey, name string, source ve
 	d.setLoadedLocked(newNameKey(parent, name), loadedVersion{Claim: source.Claim, Ref: source.Content.Root.Ref})
 }
 
-func (d *Drive) markSlotLoadedLocked(s *slot, source version) {
-	d.markLoadedLocked(s.directory.project, source)
-	d.markNameLoadedLocked(s.directory.directoryKey, s.name, source)
+// markSavedLocked records that programs have the bytes of published, which s has saved.
+func (d *Drive) markSavedLocked(s *slot, published version) {
+	if !published.isZero() && !published.IsConflict {
+		saved := loadedVersion{Claim: published.Claim, Ref: published.Content.Root.Ref, IsSaved: true}
+		d.setLoadedLocked(loadedKey{s.directory.project, published.Permanode}, saved)
+	}
+	d.markNameLoadedLocked(s.directory.directoryKey, s.name, published)
 }
 
 // replacesUnreadFileLocked reports whether another file has taken the name of s since a program loaded that, and is unread.
@@ -57,7 +67,7 @@ func (d *Drive) replacesUnreadFileLocked(s *slot) bool {
 }
 
 func (d *Drive) setLoadedLocked(key loadedKey, loaded loadedVersion) {
-	if previous, _ := d.loaded.Get(key); previous.Ref != loaded.Ref {
+	if previous, _ := d.loaded.Get(key); previous.Ref != loaded.Ref || (loaded.IsSaved && !previous.IsSaved) {
 		d.loaded.Add(key, loaded)
 		d.changes.loaded = append(d.changes.loaded, loadedState{key, loaded})
 	}

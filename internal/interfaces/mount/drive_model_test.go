@@ -242,3 +242,25 @@ func TestRandomOperationsMatchAPlainDirectory(t *testing.T) {
 		})
 	}
 }
+
+// The pauses let the publisher commit between the operations of one save or one series of renames.
+func TestRandomOperationsWithPausesMatchAPlainDirectory(t *testing.T) {
+	const maxPause = 130 * time.Millisecond
+	for seed := range uint64(testutil.SelectSize(1, 160)) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			d, _ := startDrive(t)
+			r, pauses := newModelRun(t, seed, d.film), rand.New(rand.NewPCG(seed, 1))
+			defer r.closeFiles()
+			for range 15 {
+				for range r.random.IntN(60) {
+					if r.applyOperation(r.generateOperation()); pauses.IntN(5) == 0 {
+						pause := time.Duration(pauses.Int64N(int64(maxPause)))
+						r.steps = append(r.steps, fmt.Sprint("pause for ", pause))
+						time.Sleep(pause)
+					}
+				}
+				testutil.RequireNoError(t, r.compareTrees(d.film, false))
+			}
+		})
+	}
+}

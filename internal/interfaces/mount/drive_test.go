@@ -272,6 +272,38 @@ func TestSaveOverAnOwnMoveIsNoConflict(t *testing.T) {
 	testutil.RequireEqual(t, []string{"first", "third"}, listPublished(t, d.Server))
 }
 
+func TestReadOfAVersionThatTheDriveHasReplacedCausesNoConflict(t *testing.T) {
+	d, _ := startDrive(t)
+	d.WriteFile("film/cut.prj", "first")
+	// The open writer keeps the backup unpublished, so it stays the first version of cut.prj.
+	d.openLocal("cut.prj", os.O_RDWR)
+	d.renameLocal("cut.prj", "cut.prj.bak")
+	d.writeLocal("cut.prj", "second")
+	waitForPublished(t, d.Server, "cut.prj", "second")
+	d.waitForLocal("cut.prj.bak", "first")
+	d.writeLocal("cut.prj", "third")
+	waitForPublished(t, d.Server, "cut.prj", "third")
+	testutil.RequireEqual(t, []string{"third"}, listPublished(t, d.Server))
+}
+
+func TestReadOfARenamedFileCausesNoConflictWithTheFileThatItReplaces(t *testing.T) {
+	d, _ := startDrive(t)
+	d.WriteFile("film/cut.prj", "first")
+	d.WriteFile("film/new", "second")
+	writer := d.openLocal("new", os.O_RDWR)
+	d.renameLocal("new", "cut.prj")
+	d.waitForLocal("cut.prj", "second")
+	testutil.RequireNoError(t, writer.Close())
+	waitForPublished(t, d.Server, "cut.prj", "second")
+	testutil.WaitUntil(t, func() error {
+		if _, err := d.GetEntry(t.Context(), "film/new", client.ListOptions{}); !errors.Is(err, errcode.NotFound) {
+			return fmt.Errorf("film/new: expected errcode.NotFound, actual %w", err)
+		}
+		return nil
+	})
+	testutil.RequireEqual(t, []string{"second"}, listPublished(t, d.Server))
+}
+
 func TestRecursiveDeleteRemovesAConflict(t *testing.T) {
 	d, other := startDrive(t)
 	d.WriteFile("film/day/cut.prj", "first")
