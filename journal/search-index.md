@@ -81,4 +81,19 @@ supplies the candidates; the longest word was the wrong choice for `clip day123`
 The last row missed the 200 ms: a row does not say which directory it is in, so 8,000 better rows were resolved and rejected. They could only have broken a tie in the number of words.
 The search now gives that up after 300 rejections, and takes 136 ms. The other rows took 1, 27, 39 and 113, 147, 161 ms in that run.
 
-Two cases remain slow, and were not timed: two common words that share few files, and a sort by name, size or time whose matches rank behind 10,000 other rows. Both read all candidates.
+## Two common words
+
+A word with over 2,000 results, inherited ones included, counted as common, so `interview marta` read everything below `Interviews`. A word is now rare by the entries that have it themselves.
+The search reads those, and walks only the directories that have all rare words. A word that no directory and no tag has is tested on the rows, before anything is resolved.
+
+| Query, on eight cores beside other work; two runs in ms | Before | After |
+| --- | --- | --- |
+| Words of directories with 111,000 and 6,000 files, and no match | 114 | 13 |
+| A word of directories and one of names, 111,000 files each, and no match | 3,598 | 206 |
+| Two words of 111,000 names each, and no match | 3,164 | 77 |
+| A common word in a directory of 1,000 | 30 | 52 |
+| All files, by relevance; time; name | 206; 194; 182 | 180; 153; 163 |
+
+The parent's id in each row would avoid the walk of the second row, but costs 4 bytes a file and an index rebuild. It was not built.
+
+Two cases remain slow, and were not timed: words that each over 2,000 entries have, directories among them, and that share few files; and a sort by name, size or time whose matches rank behind 10,000 other rows.

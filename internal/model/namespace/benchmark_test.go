@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
@@ -49,6 +50,8 @@ func BenchmarkPutFile(b *testing.B) {
 func BenchmarkMillionFiles(b *testing.B) {
 	p := newDiskPeer(b)
 	p.importFiles("card", 1_000_000, 40)
+	p.importFiles("stills", 3000, 40)
+	p.importFiles("card/day7/stills", 3000, 40)
 	for index := range 100 {
 		p.addTags(fmt.Sprintf("card/day%d/Clip-%d.mov", 10*index, 10_000*index), "select")
 	}
@@ -70,6 +73,11 @@ func BenchmarkMillionFiles(b *testing.B) {
 		"rank-all":     {200, rankMatches(Query{Text: "card clip"}, Ranking{Sort: apitype.SortRelevance})},
 		"rank-subtree": {200, rankMatches(Query{Text: "day1"}, Ranking{Sort: apitype.SortRelevance})},
 		"rank-large":   {200, rankMatches(Query{Text: "day1 clip"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-nested":  {200, rankMatches(Query{Text: "day7 stills"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-apart":   {0, rankMatches(Query{Text: "day3 stills"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-names":   {0, rankMatches(Query{Text: "clip-3 clip-4"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-absent":  {0, rankMatches(Query{Text: "day3 clip-5000"}, Ranking{Sort: apitype.SortRelevance})},
+		"rank-crossed": {0, rankMatches(Query{Text: "day3 clip-4"}, Ranking{Sort: apitype.SortRelevance})},
 		"rank-name":    {200, rankMatches(Query{Text: "clip"}, Ranking{Sort: apitype.SortName, IsDescending: true})},
 		"rank-mtime":   {200, rankMatches(Query{Text: "mov"}, Ranking{Sort: apitype.SortModTime, IsDescending: true})},
 		"list-1000":    {1000, func() int { return len(p.listNames("card/day500", ListOptions{})) }},
@@ -90,7 +98,8 @@ func BenchmarkMillionFiles(b *testing.B) {
 			b.StartTimer()
 			p.deleteTree("card")
 		}
-		testutil.RequireEqual(b, 1, len(p.collectEntries()))
+		_, err := p.GetEntry(p.ctx, p.project, "card")
+		testutil.RequireErrorIs(b, errcode.NotFound, err)
 	})
 }
 

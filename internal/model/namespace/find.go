@@ -181,7 +181,7 @@ func (m *matcher) searchIndex(ctx context.Context, r *resolver, words []string) 
 	view := r.view
 	candidates, lowestCount := view.Search(m.computeBounds(), m.matchRow), math.MaxInt
 	if len(words) > 0 && m.Name == "" {
-		candidates = r.searchRarestWord(ctx, words)
+		candidates = m.text.searchWords(ctx, words)
 	}
 	for _, key := range slices.Sorted(maps.Keys(m.metadata)) {
 		permanodes, count := view.SearchMetadata(key, m.metadata[key]), 0
