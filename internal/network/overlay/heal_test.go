@@ -40,3 +40,26 @@ func TestHealCancelsAWideSearchAndDialsOnlyTheFirstSuccessors(t *testing.T) {
 		t.Fatalf("expected the search to widen again, actual %+v", later)
 	}
 }
+
+func TestBatchOfAddressRecordsCausesOneDialForEachRing(t *testing.T) {
+	s := newSimulation(200, 1)
+	for index := 1; index < 197; index++ {
+		s.sides[index] = 1 // The address is unknown.
+	}
+	s.runFor(5 * time.Second)
+	selector := s.selectors[0]
+	for _, device := range s.devices[1:] {
+		selector.HintReachable(device)
+	}
+	dials := selector.ComputePlan(s.now).Dials
+	dials = append(dials, selector.ComputePlan(s.now.Add(slowDialDelay/2)).Dials...)
+	expected := SelectSuccessors(s.devices[0], s.devices[1:197])
+	slices.SortFunc(dials, claim.DeviceID.Compare)
+	slices.SortFunc(expected, claim.DeviceID.Compare)
+	if !slices.Equal(expected, dials) {
+		t.Errorf("expected dials of %v, actual %v", expected, dials)
+	}
+	if later := selector.ComputePlan(s.now.Add(slowDialDelay)).Dials; len(later) == 0 || len(later) > RingCount {
+		t.Errorf("after slowDialDelay: expected up to %d further dials, actual %d", RingCount, len(later))
+	}
+}

@@ -55,6 +55,9 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 				member.attempts = &attemptHistory{firstStart: now}
 				builder.scheduleUpdate(now.Add(builder.slowDialDelay))
 			}
+			if member.followsHint = member.isHinted; member.isHinted {
+				builder.scheduleUpdate(now.Add(builder.slowDialDelay))
+			}
 			member.isDialing, member.isHinted, member.attempts.isExpedited, member.dialStart = true, false, false, now
 			s.dialCount++
 			builder.Dials = append(builder.Dials, member.device)
@@ -114,19 +117,27 @@ func (b *planBuilder) isDue(deadline time.Time) bool {
 // addRing adds the first connected successor to selected, and finds the due dials before it. Each skipped
 // successor allows one more first dial in parallel, so the search widens exponentially. Once the first
 // successor has had slowDialDelay, the recent devices are dialed out of turn.
+//
+// A closed ring waits for the dial of a hinted successor before it dials later ones. Address records arrive in batches
+// after many devices have joined, and only the first of those devices is needed.
 func (b *planBuilder) addRing(ring ring, selected map[Neighbor]bool) {
 	connectedIndex := ring.findFirstConnected()
 	isClosed := connectedIndex < len(ring.successors)
 	if isClosed {
 		selected[Neighbor{Project: ring.project, Device: ring.successors[connectedIndex].device}] = true
 	}
-	firstDialBudget := 1
+	firstDialBudget, awaitsHintedDial := 1, false
 	for rank, member := range ring.successors[:connectedIndex] {
 		switch {
 		case member.isConnected: // It is silent, and may only be slow.
 			selected[Neighbor{Project: ring.project, Device: member.device}] = true
 			firstDialBudget++
-		case rank > 0 && !b.isDue(b.leadExpiry):
+		case awaitsHintedDial || (rank > 0 && !b.isDue(b.leadExpiry)):
+		case isClosed && firstDialBudget > 0 && member.isHinted && !member.isDialing:
+			awaitsHintedDial = true
+			b.addDial(member, rank)
+		case isClosed && member.followsHint && !b.isDue(member.dialStart.Add(b.slowDialDelay)):
+			awaitsHintedDial = true
 		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
 			firstDialBudget = max(0, firstDialBudget-1)
 			b.dueDials = append(b.dueDials, dueDial{member, min(rank, nearRank-1)})

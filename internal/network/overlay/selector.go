@@ -30,8 +30,9 @@ type candidate struct {
 	isDialing bool
 	// isCanceled is set until a dial of Plan.CanceledDials has ended.
 	isCanceled bool
-	isHinted   bool
-	isHub      bool
+	// isHinted is set from HintReachable until the next dial, and followsHint during that dial.
+	isHinted, followsHint bool
+	isHub                 bool
 	// isRecent is set while Selector.recent lists the device.
 	isRecent bool
 }
@@ -144,7 +145,7 @@ func (s *Selector) MarkDisconnected(device claim.DeviceID, isFailure bool, now t
 func (s *Selector) FinishDial(device claim.DeviceID, now time.Time) {
 	member := s.getCandidate(device)
 	isCanceled := member.isCanceled
-	member.isDialing, member.isCanceled = false, false
+	member.isDialing, member.isCanceled, member.followsHint = false, false, false
 	s.dialCount--
 	switch {
 	case isCanceled && !member.hasFailed():
