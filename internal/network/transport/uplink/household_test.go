@@ -28,6 +28,8 @@ type householdCase struct {
 	foreignStart, foreignDuration          time.Duration
 	// initialQueue inflates the round trip of each link's handshake. maxStall is that of each receiver.
 	initialQueue, maxStall time.Duration
+	// commonStall is the duration of stalls that all receivers have together.
+	commonStall time.Duration
 	// remoteQueue is added to the round trip of three of every four remote devices, as by busy relays.
 	remoteQueue time.Duration
 	// laterMegabits replaces megabits shortly before the measurement.
@@ -80,7 +82,10 @@ func (c householdCase) start(s *simulation) {
 			link.fillWithBulk(0)
 		}
 	}
-	if c.jitter > 0 { // A real device has measured its rate with padding.
+	if c.commonStall > 0 {
+		s.stallTogether(links, c.commonStall)
+	}
+	if c.jitter > 0 || c.commonStall > 0 { // A real device has measured its rate with padding.
 		for _, scheduler := range home.schedulers {
 			scheduler.SetAnnouncedRate(2 << 20)
 		}
@@ -141,16 +146,18 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 			minShare: 0.1, maxShare: 0.16},
 		"uplink, falling": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, laterMegabits: 2,
 			minShare: 0.9, maxQueueDelay: 80 * millisecond},
-		"uplink, rising":           {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
-		"uplink, one link":         {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1},
-		"uplink, stalls":           {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, maxStall: 200 * millisecond, minShare: 0.8},
-		"uplink, late handshakes":  {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, initialQueue: 500 * millisecond},
-		"uplink, remote queues":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 24, remoteQueue: 200 * millisecond, minShare: 0.9, maxQueueDelay: 100 * millisecond},
-		"uplink, foreign starts":   {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignStart: 5 * time.Second, minShare: 0.1, maxShare: 0.16},
-		"uplink, foreign ends":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignDuration: 7 * time.Second, maxQueueDelay: 45 * millisecond},
-		"uplink, rising at 600 ms": {isUpload: true, megabits: 2, deviceCount: 1, remoteCount: 1, roundTrip: 600 * millisecond, laterMegabits: 20, minShare: 0.75, maxQueueDelay: 120 * millisecond},
-		"downlink":                 {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
-		"downlink, far":            {megabits: 20, deviceCount: 3, remoteCount: 8, editRate: 10, farRoundTrip: 150 * millisecond},
+		"uplink, rising":                  {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
+		"uplink, one link":                {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1},
+		"uplink, stalls":                  {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, maxStall: 200 * millisecond, minShare: 0.8},
+		"uplink, long stalls":             {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, commonStall: 200 * millisecond, minShare: 0.5},
+		"uplink, long stalls of one link": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, commonStall: 200 * millisecond, minShare: 0.5},
+		"uplink, late handshakes":         {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, initialQueue: 500 * millisecond},
+		"uplink, remote queues":           {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 24, remoteQueue: 200 * millisecond, minShare: 0.9, maxQueueDelay: 100 * millisecond},
+		"uplink, foreign starts":          {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignStart: 5 * time.Second, minShare: 0.1, maxShare: 0.16},
+		"uplink, foreign ends":            {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignDuration: 7 * time.Second, maxQueueDelay: 45 * millisecond},
+		"uplink, rising at 600 ms":        {isUpload: true, megabits: 2, deviceCount: 1, remoteCount: 1, roundTrip: 600 * millisecond, laterMegabits: 20, minShare: 0.75, maxQueueDelay: 120 * millisecond},
+		"downlink":                        {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
+		"downlink, far":                   {megabits: 20, deviceCount: 3, remoteCount: 8, editRate: 10, farRoundTrip: 150 * millisecond},
 		"downlink, busy": {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 20,
 			maxEditLatency: 700 * millisecond, maxQueueDelay: 55 * millisecond},
 		"downlink, document":  {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10, documentInterval: 5 * time.Second},
@@ -186,7 +193,7 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 
 // countSeeds returns 1 for a case without random events.
 func (c householdCase) countSeeds() uint64 {
-	if c.editRate == 0 && c.jitter == 0 && c.maxStall == 0 && !c.isSporadic {
+	if c.editRate == 0 && c.jitter == 0 && c.maxStall == 0 && c.commonStall == 0 && !c.isSporadic {
 		return 1
 	}
 	return *seedCount

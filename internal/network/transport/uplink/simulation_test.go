@@ -317,6 +317,15 @@ func (l *simulatedLink) stallRandomly(maxStall time.Duration) {
 	})
 }
 
+// stallTogether makes all receivers stop reading for stallDuration, half of the time.
+func (s *simulation) stallTogether(links []*simulatedLink, stallDuration time.Duration) {
+	for _, link := range links {
+		link.stallEnd = time.Now().Add(stallDuration)
+	}
+	gap := time.Duration(s.jitterRandom.Int64N(int64(2 * stallDuration)))
+	s.runAfter(stallDuration+gap, func() { s.stallTogether(links, stallDuration) })
+}
+
 // sampleQueueDelay records the queue delay of target during the measurement.
 func (s *simulation) sampleQueueDelay(target *bottleneck) {
 	if time.Now().After(s.measureTime) {
