@@ -109,6 +109,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Shared, distant and relayed links (T30 to T32)](shared-links.md)
 - [Sending on household links](link-controller.md)
 - [Pacing by the capacity, and pauses for edits](link-capacity.md)
+- [Wrong rates, heavy loss and storms of dials](link-measurements.md)
 - [Rates, households, NAT entries and faster paths](profiles-and-paths.md)
 
 ## User interfaces

@@ -58,7 +58,7 @@ func listSharedLinkBenchmarks() (benchmarks []Benchmark) {
 			})
 		}
 	}
-	benchmarks = append(benchmarks, listLANBenchmarks()...)
+	benchmarks = append(append(benchmarks, newSixKeepersBenchmark()), listLANBenchmarks()...)
 	return append(benchmarks, Benchmark{Name: "relay-copies", Targets: []string{"T32"}, Description: "a file to 16 keepers through one relay", Pmesh: measureRelayCopies})
 }
 
