@@ -154,7 +154,7 @@ type Session struct {
 
 // NewSession returns the session of a new link. The caller closes it after the link.
 func (f *Fetcher) NewSession(link Link) *Session {
-	return &Session{fetcher: f, source: f.newSource(link), client: f.server.newClient(link), edge: push.NewEdge(link)}
+	return &Session{fetcher: f, source: f.newSource(link), client: f.server.newClient(link), edge: f.pusher.NewEdge(link)}
 }
 
 // AddProject makes the remote a neighbor in project.

@@ -16,6 +16,7 @@ const (
 // Edge is the pusher's state of one link.
 type Edge struct {
 	link     Link
+	downlink *downlinkState
 	openTime time.Time
 	// isChild has the projects whose edits the remote has subscribed to.
 	isChild     map[claim.ProjectID]bool
@@ -30,8 +31,8 @@ type Edge struct {
 }
 
 // NewEdge returns the state of a new link.
-func NewEdge(link Link) *Edge {
-	return &Edge{link: link, openTime: time.Now(), isChild: map[claim.ProjectID]bool{}}
+func (p *Pusher) NewEdge(link Link) *Edge {
+	return &Edge{link: link, downlink: &p.downlink, openTime: time.Now(), isChild: map[claim.ProjectID]bool{}}
 }
 
 func (e *Edge) isLoopback() bool { return !e.link.IsSlow() && !e.link.IsLAN() }
@@ -57,11 +58,17 @@ func (e *Edge) getSilenceDeadline() time.Time {
 		return time.Time{}
 	}
 	deadline := lastHeard.Add(heartbeatTimeout + e.link.RoundTrip())
-	if !time.Now().Before(deadline) && e.link.IsDownlinkFull() { // It drops packets, which TCP repeats after a pause.
+	switch {
+	case time.Now().Before(deadline):
+	case e.isCongested():
+		return deadline.Add(congestedSilenceTimeout)
+	case e.link.IsDownlinkFull(): // It drops packets, which TCP repeats after a pause.
 		return deadline.Add(heartbeatTimeout)
 	}
 	return deadline
 }
+
+func (e *Edge) isCongested() bool { return e.link.IsSlow() && e.downlink.isCongested() }
 
 // isSilent reports whether requested heartbeats have stopped, as they do when the remote sleeps.
 func (e *Edge) isSilent() bool {
@@ -69,7 +76,7 @@ func (e *Edge) isSilent() bool {
 	return !deadline.IsZero() && !time.Now().Before(deadline)
 }
 
-func (e *Edge) isFailing() bool { return e.isSilent() || e.delays.isLate() }
+func (e *Edge) isFailing() bool { return e.isSilent() || (e.delays.isLate() && !e.isCongested()) }
 
 // isSettled is false for a new link, and while requested heartbeats have not begun.
 func (e *Edge) isSettled() bool {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -14,7 +16,7 @@ func TestChildGetsPushesWhicheverOfItsTwoLinksRemains(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, fixedTopology{localDevice, ratePerChild}, func(t *testing.T, f *fixture) {
 				links := []recordingLink{f.link, {remoteDevice, make(chan []byte, 16)}}
-				edges := []*Edge{f.edge, NewEdge(links[1])}
+				edges := []*Edge{f.edge, f.NewEdge(links[1])}
 				f.RemoveEdge(testProject, edges[0])
 				f.AddEdge(testProject, edges[1])
 				f.AddEdge(testProject, edges[0])
@@ -40,7 +42,7 @@ func TestLateBlocksAreBlamedOnADownlinkThatWasRecentlyFull(t *testing.T) {
 	for idleDuration, expectedNoticeCount := range map[time.Duration]int{time.Second: 1, fullDownlinkMemory: 0} {
 		runFixture(t, fixedTopology{localDevice, ratePerChild}, func(t *testing.T, f *fixture) {
 			link := congestedLink{f.link, new(atomic.Bool)}
-			edge := NewEdge(link)
+			edge := f.NewEdge(link)
 			f.AddEdge(testProject, edge)
 			testutil.RequireNoError(t, f.HandleMessage(edge, subscription{testProject, true}.encode()))
 			link.isFull.Store(true)
@@ -50,6 +52,45 @@ func TestLateBlocksAreBlamedOnADownlinkThatWasRecentlyFull(t *testing.T) {
 				time.Sleep(delay)
 			}
 			testutil.RequireEqual(t, expectedNoticeCount, len(link.takeMessages()))
+		})
+	}
+}
+
+// silentLink is a congestedLink on which nothing arrives after heardTime.
+type silentLink struct {
+	congestedLink
+	heardTime time.Time
+}
+
+func (l silentLink) LastHeard() time.Time                   { return l.heardTime }
+func (l silentLink) LastReceived(transport.Class) time.Time { return l.heardTime }
+
+func TestSilentParentIsAwaitedLongerBehindACongestedDownlink(t *testing.T) {
+	for _, isCongested := range []bool{false, true} {
+		runFixture(t, fixedTopology{remoteDevice, minForwarderRate}, func(t *testing.T, f *fixture) {
+			const blockCount, blockInterval = 3, 500 * time.Millisecond
+			link := silentLink{congestedLink{f.link, new(atomic.Bool)}, time.Now().Add(blockCount * blockInterval)}
+			link.isFull.Store(true)
+			if isCongested {
+				f.mutex.Lock()
+				f.downlink.recordLateSender(claim.DeviceID{9})
+				f.mutex.Unlock()
+			}
+			edge, key := f.NewEdge(link), createKey(1)
+			f.AddEdge(testProject, edge)
+			for range minFetchedEditCount {
+				f.RecordRemoteEdit(testProject, link)
+			}
+			for index := range blockCount {
+				time.Sleep(blockInterval)
+				received := block{key: key, bodySize: 2 * blockCount * blockSize, index: index, data: make([]byte, blockSize)}
+				testutil.RequireNoError(t, f.HandleMessage(edge, received.encode()))
+			}
+			for _, isAwaited := range []bool{isCongested, false} {
+				time.Sleep(congestedSilenceTimeout * 3 / 4)
+				_, timeout := f.GetProgress(key)
+				testutil.RequireEqual(t, isAwaited, timeout > 0)
+			}
 		})
 	}
 }

@@ -21,8 +21,6 @@ const (
 	lateMemory      = 3 * time.Second
 	// A parent is left for a slow or avoided one only after downgradeDelay, since a few large documents also make it late.
 	downgradeDelay, complaintMemory = 3 * time.Second, minMoveInterval + time.Second
-	// A downlink counts as the cause for fullDownlinkMemory after it was full. Its losses and pauses leave it idle at times.
-	fullDownlinkMemory = 5 * time.Second
 	// The fastest delay rises by one part in driftDivisor of the elapsed time, which covers the drift of two clocks.
 	driftDivisor = 5000
 	// The interval between two moves away from late parents doubles within these bounds, because the cause may still be
@@ -84,8 +82,6 @@ type avoidance struct {
 	moveInterval time.Duration
 	// noticeTime is when this device last told its children that it is overloaded.
 	noticeTime time.Time
-	// fullTime is when a block last arrived through a full downlink.
-	fullTime time.Time
 }
 
 func (a *avoidance) isAvoided(device claim.DeviceID) bool {
@@ -99,7 +95,7 @@ func (p *Pusher) measureBlockLocked(t *pushTree, sender *Edge, received stamp) {
 		return
 	}
 	if sender.link.IsDownlinkFull() {
-		p.avoidance.fullTime = time.Now()
+		p.downlink.fullTime = time.Now()
 	}
 	delay := sender.delays.addSample(time.Since(p.startTime) - received.queueTime)
 	if delay <= lateDelay || !p.isBlockLate(sender.link, delay, received.backlogBytes) {
@@ -109,7 +105,10 @@ func (p *Pusher) measureBlockLocked(t *pushTree, sender *Edge, received stamp) {
 		return
 	}
 	switch {
-	case time.Since(p.avoidance.fullTime) < fullDownlinkMemory || t.areMostEdgesLateLocked():
+	case p.downlink.wasRecentlyFull() || t.areMostEdgesLateLocked():
+		if remote := sender.link.Remote(); p.options.Topology.GetProfile(remote).UploadRate >= minForwarderRate {
+			p.downlink.recordLateSender(remote)
+		}
 		p.notifyOverloadLocked()
 	case sender == t.parent:
 		p.avoidParentLocked(t)

@@ -42,6 +42,7 @@ type Pusher struct {
 	retained      []*push
 	retainedBytes int
 	avoidance     avoidance
+	downlink      downlinkState
 	// roundTrips holds those of all devices outside the LAN that have been neighbors.
 	roundTrips map[claim.DeviceID]time.Duration
 }

@@ -90,7 +90,7 @@ func runFixture(t *testing.T, topology fixedTopology, test func(t *testing.T, f 
 			},
 		})
 		defer f.Close()
-		f.edge = NewEdge(f.link)
+		f.edge = f.NewEdge(f.link)
 		f.AddEdge(testProject, f.edge)
 		time.Sleep(settleDuration)
 		test(t, f)

@@ -66,6 +66,9 @@ func (p *Pusher) RecordRemoteEdit(project claim.ProjectID, sender Link) Wait {
 	if t.parent != nil && t.parent.link.IsDownlinkFull() {
 		timeout = min(congestedPushDelay+2*t.parent.link.RoundTrip(), maxCongestedPushDelay)
 	}
+	if t.parent != nil && t.parent.isCongested() {
+		timeout = congestedSilenceTimeout
+	}
 	if sender.IsSlow() {
 		return Wait{Delay: timeout, Timeout: timeout}
 	}
@@ -115,6 +118,10 @@ func (p *push) getTimeout() time.Duration {
 		return 0
 	}
 	link := p.sender.link
+	// A sender on the LAN aborts the push if it gets the content in another way.
+	if p.sender.isCongested() || (link.IsLAN() && p.tree.isDownlinkFullLocked()) {
+		return min(congestedBlockTimeout-time.Since(p.blockTime), heartbeatTimeout/2)
+	}
 	timeout := blockTimeout - min(time.Since(p.blockTime), time.Since(link.LastReceived(transport.ClassEdit)))
 	if timeout <= 0 && link.IsDownlinkFull() {
 		timeout += maxCongestedPushDelay - blockTimeout
