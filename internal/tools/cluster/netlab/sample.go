@@ -37,7 +37,7 @@ func (s LinkSample) String() string {
 }
 
 // SampleLinks writes a LinkSample of the peers under directory to output each second, as JSON Lines,
-// until ctx ends. It returns the last of the samples with the most peers.
+// until ctx ends. It returns the last of the samples with the most peers, with the final KilledRelayCount.
 func SampleLinks(ctx context.Context, directory string, output io.Writer) (result LinkSample, err error) {
 	var killedRelayCount int
 	var relays map[string]bool
@@ -52,6 +52,7 @@ func SampleLinks(ctx context.Context, directory string, output io.Writer) (resul
 		if relays = sample.countLinks(lists); sample.PeerCount >= result.PeerCount {
 			result = sample
 		}
+		result.KilledRelayCount = killedRelayCount
 		err = json.NewEncoder(output).Encode(sample)
 	}
 	return result, err
