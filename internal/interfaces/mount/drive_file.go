@@ -33,6 +33,15 @@ type driveFile struct {
 	// The kernel's cache has only bytes of the tree cachedRef while writeCount is cachedWriteCount.
 	cachedRef        string
 	cachedWriteCount uint64
+	// lastChange is nil until the first Setattr.
+	lastChange atomic.Pointer[changeResult]
+}
+
+// changeResult has the attributes that the peer returned for a request at requestTime. changeCount includes that request.
+type changeResult struct {
+	attributes  drive.Attributes
+	requestTime time.Time
+	changeCount uint64
 }
 
 var _ interface {
@@ -80,11 +89,33 @@ func (f *driveFile) Setattr(request context.Context, _ fs.FileHandle, in *fuse.S
 	if modTime, isSet := in.GetMTime(); isSet && (!setsSize || in.Valid&fuse.FATTR_MTIME_NOW == 0) {
 		change.SetsModTime, change.ModTime = true, int64(modTime.Sub(time.Unix(0, 0))) // The difference saturates.
 	}
+	if last := f.findUnchangedResult(change); last != nil {
+		fillDriveAttributes(&out.Attr, last.attributes)
+		out.SetTimeout(max(0, driveTimeout-time.Since(last.requestTime)))
+		return 0
+	}
 	if setsSize {
 		f.writeCount.Add(1)
 	}
+	requestTime, changeCount := time.Now(), f.system.drive.ChangeCount()
 	attributes, errno := f.system.drive.Change(request, change)
+	if errno == 0 {
+		f.lastChange.Store(&changeResult{attributes: attributes, requestTime: requestTime, changeCount: changeCount + 1})
+	}
 	return fillReply(attributes, errno, out)
+}
+
+// findUnchangedResult returns the result of the last Setattr if that is still valid and change would not alter it, or nil.
+// Archivers set the mtime, the owner and the mode of each file in separate calls.
+func (f *driveFile) findUnchangedResult(change drive.ChangeRequest) *changeResult {
+	last := f.lastChange.Load()
+	if last == nil || last.changeCount != f.system.drive.ChangeCount() || time.Since(last.requestTime) >= driveTimeout {
+		return nil
+	}
+	if change.SetsSize || change.SetsModTime || (change.SetsExecutable && change.IsExecutable != last.attributes.IsExecutable) {
+		return nil
+	}
+	return last
 }
 
 // Statfs implements fs.NodeStatfser.

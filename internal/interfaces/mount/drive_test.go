@@ -304,6 +304,18 @@ func TestReadOfARenamedFileCausesNoConflictWithTheFileThatItReplaces(t *testing.
 	testutil.RequireEqual(t, []string{"second"}, listPublished(t, d.Server))
 }
 
+func TestUnchangedAttributesHideNoOtherChange(t *testing.T) {
+	d, _ := startDrive(t)
+	file := d.openLocal("render.sh", os.O_RDWR|os.O_CREATE)
+	for index, mode := range []os.FileMode{0o644, 0o644, 0o755, 0o755, 0o644} {
+		writeAt(t, file, "x", int64(index))
+		testutil.RequireNoError(t, errors.Join(file.Chown(os.Getuid(), os.Getgid()), file.Chmod(mode), file.Chmod(mode)))
+		info, err := file.Stat()
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, fmt.Sprint(mode, index+1), fmt.Sprint(info.Mode(), info.Size()))
+	}
+}
+
 func TestRecursiveDeleteRemovesAConflict(t *testing.T) {
 	d, other := startDrive(t)
 	d.WriteFile("film/day/cut.prj", "first")

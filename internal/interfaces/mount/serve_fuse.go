@@ -106,7 +106,7 @@ func buildFUSEOptions(options Options) *fs.Options {
 		},
 	}
 	if options.IsWritable {
-		built.Options, built.MaxWrite, built.ExtraCapabilities = nil, maxWriteSize, uncachedMapCapability
+		built.Options, built.MaxWrite, built.ExtraCapabilities = nil, maxWriteSize, uncachedMapCapability|setIDCapability
 	}
 	return built
 }

@@ -18,6 +18,7 @@ const (
 	maxNameLength         = 255
 	isStaleOpenRetried    = false
 	uncachedMapCapability = 0
+	setIDCapability       = 0
 )
 
 // detachMount removes a mount, even one that is in use.

@@ -20,6 +20,8 @@ const (
 	// isStaleOpenRetried is set if the kernel resolves a path again after open has returned ESTALE.
 	isStaleOpenRetried    = true
 	uncachedMapCapability = fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	// setIDCapability keeps the kernel from asking for the set-ID bits before each chown. The drive has none.
+	setIDCapability = fuse.CAP_HANDLE_KILLPRIV
 )
 
 // detachMount removes a mount, even one that is in use.
