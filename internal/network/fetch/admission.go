@@ -20,17 +20,17 @@ const (
 	// A slot is the whole rate of an uplink or a downlink. Each has several, because a link has to ramp up, and may
 	// share its other end.
 	uploadSlotCount, downloadSlotCount = 3, 3
-	// A reply that takes less than slotDuration of the uplink uses that fraction of a slot.
-	slotDuration = 500 * time.Millisecond
+	// A reply that takes less than slotDuration of the uplink uses that fraction of a slot, but at least minSlotShare.
+	minSlotShare = 1.0 / 64
 	// A grant reserves its slot for grantTimeout and two round trips.
 	grantTimeout = 200 * time.Millisecond
 	// A client that is far faster than this device ranks as if it had waited for clientLead longer, and a host shorter.
 	clientLead = 15 * time.Second
-	// Seeded trees are ordered by their unsent bytes in multiples of seedSizeStep.
-	seedSizeStep = 4 << 20
 	// After busyTimeout without a grant, the client asks again.
 	busyTimeout = 20 * time.Second
 )
+
+var slotDuration = time.Duration(envFloat("SLOT", 500)) * time.Millisecond
 
 // isMetered reports whether a request for a part needs a slot.
 func isMetered(link Link, requestPriority priority, partIndex int) bool {
@@ -52,46 +52,53 @@ func (s *environment) estimateSlotDuration(source, destination claim.DeviceID, b
 type admissionState struct {
 	// slotClients have a metered upload or a grant. waiters have been told that the server is busy.
 	slotClients    map[*client]struct{}
-	waiters        map[*client]waiter
+	waiters        map[*client]ticket
 	isTimerRunning bool
 	// lastSentStart and lastSentTime are when the last metered upload that was sent began and ended.
 	lastSentStart, lastSentTime time.Time
 }
 
-// waiter describes a refused request.
-type waiter struct {
+// ticket orders the metered requests.
+type ticket struct {
 	priority priority
-	// seeded is nil unless this device seeds the request's tree.
+	// seeded is nil unless the request is for the first copy of a part that this device seeds.
 	seeded    *watchedTree
 	startTime time.Time
 }
 
-// compare puts seeded parts first, which no other device can send, and lets the tree with the least unsent bytes
+// compareWork puts seeded parts first, which no other device can send, and lets the tree with the least unsent bytes
 // leave first, whichever clients ask for it.
-func (w waiter) compare(other waiter) int {
-	countSteps := func(t *watchedTree) int64 {
-		if t == nil {
-			return math.MaxInt64
+func (t ticket) compareWork(other ticket) int {
+	getRank := func(t ticket) rank {
+		if t.seeded == nil {
+			return rank{t.priority, time.Unix(math.MaxUint32, 0)}
 		}
-		return max(t.key.root.Size-t.exportedBytes, 0) / seedSizeStep
+		return newRank(t.priority, t.seeded.startTime, t.seeded.key.root.Size-t.seeded.exportedBytes)
 	}
-	return cmp.Or(cmp.Compare(w.priority, other.priority), cmp.Compare(countSteps(w.seeded), countSteps(other.seeded)), w.startTime.Compare(other.startTime))
+	return getRank(t).compare(getRank(other))
 }
 
-// newWaiterLocked takes the watcher that findSeededWatcherLocked has returned. The speed of a first hop matters more than
+func (t ticket) compare(other ticket) int {
+	return cmp.Or(t.compareWork(other), t.startTime.Compare(other.startTime))
+}
+
+// newTicketLocked takes the watcher that findSeededWatcherLocked has returned. The speed of a first hop matters more than
 // its own need for the part, because the other devices get the part from it.
-func (c *client) newWaiterLocked(requestPriority priority, seeded *watcher) waiter {
-	s, result := c.server, waiter{priority: requestPriority, startTime: time.Now()}
+func (c *client) newTicketLocked(received request, seeded *watcher) ticket {
+	s, result := c.server, ticket{priority: received.priority, startTime: time.Now()}
 	if s.getUploadRate(c.link.Remote()) >= fasterRatio*s.getUploadRate(s.Self) {
 		result.startTime = result.startTime.Add(-clientLead)
 	}
 	if seeded == nil {
 		return result
 	}
-	switch result.seeded = seeded.tree; {
+	if part := seeded.tree.exports[received.partIndex]; part == nil || part.recipientCount == 0 {
+		result.seeded = seeded.tree
+	}
+	switch {
 	case seeded.hasFasterPeerLocked():
-		result.priority = max(requestPriority, priorityHostCopy)
-	case requestPriority == priorityHostCopy:
+		result.priority = max(received.priority, priorityHostCopy)
+	case received.priority == priorityHostCopy:
 		result.priority, result.startTime = priorityCurrent, result.startTime.Add(clientLead)
 	}
 	return result
@@ -114,17 +121,19 @@ func (c *client) isLaggingLocked(open *upload) bool {
 	return time.Since(open.startTime) > timeout && (s.lastSentStart.After(open.startTime) || time.Since(s.lastSentTime) > timeout)
 }
 
-// countSlotsLocked returns the slots that the client uses for priorities up to limit. They are at most what its downlink
-// can take, and never all.
-func (c *client) countSlotsLocked(limit priority) float64 {
+// countSlotsLocked returns the slots that the client uses for the tickets that isCounted accepts. They are at most what
+// its downlink can take, and never all.
+func (c *client) countSlotsLocked(isCounted func(ticket) bool) (usedCount float64) {
 	s := c.server
-	uplinkRate, usedCount := float64(s.getUploadRate(s.Self)), 0.0
-	if c.hasGrantLocked() && c.grantPriority <= limit {
+	uplinkRate := float64(s.getUploadRate(s.Self))
+	if c.hasGrantLocked() && isCounted(c.grant) {
 		usedCount++
 	}
 	if len(c.meteredUploads) > 0 && !c.isLaggingLocked(c.meteredUploads[0]) {
-		for _, byteCount := range c.slotBytes[:limit+1] {
-			usedCount += float64(byteCount) / uplinkRate / slotDuration.Seconds()
+		for _, open := range c.meteredUploads {
+			if isCounted(open.ticket) {
+				usedCount += min(max(float64(open.request.maxSize)/uplinkRate/slotDuration.Seconds(), minSlotShare), 1)
+			}
 		}
 	}
 	return min(usedCount, float64(s.getDownloadRate(c.link.Remote()))/uplinkRate, uploadSlotCount-1)
@@ -134,44 +143,45 @@ func (c *client) getGrantTimeout() time.Duration { return grantTimeout + 2*c.lin
 
 func (c *client) hasGrantLocked() bool { return time.Now().Before(c.grantExpiry) }
 
-// hasFreeSlotLocked is also false while higher priorities fill the uplink, behind which a reply would wait without a bound.
-func (s *server) hasFreeSlotLocked(requestPriority priority) bool {
-	var usedCount, precedingCount float64
+// findFreeSlotLocked returns the slots of the work that precedes candidate. No slot is free while that fills the uplink,
+// since a reply would delay it, or wait behind it without a bound.
+func (s *server) findFreeSlotLocked(candidate ticket) (precedingCount float64, isFree bool) {
+	var usedCount float64
+	isPreceding := func(other ticket) bool { return other.compareWork(candidate) < 0 }
 	for c := range s.slotClients {
 		isExpected := time.Since(c.exportTime) < c.getGrantTimeout()
 		if len(c.meteredUploads) == 0 && !c.hasGrantLocked() && !isExpected {
 			delete(s.slotClients, c)
 			continue
 		}
-		usedCount, precedingCount = usedCount+c.countSlotsLocked(requestPriority), precedingCount+c.countSlotsLocked(requestPriority-1)
-		if isExpected && c.exportPriority < requestPriority {
+		usedCount += c.countSlotsLocked(func(other ticket) bool { return other.priority <= candidate.priority })
+		if precedingCount += c.countSlotsLocked(isPreceding); isExpected && isPreceding(c.lastExport) {
 			precedingCount++ // Its next request is probably on its way.
 		}
 	}
-	return usedCount < uploadSlotCount && precedingCount < uploadSlotCount-1
+	return precedingCount, usedCount < uploadSlotCount && precedingCount < uploadSlotCount-1
 }
 
-// admitUploadLocked takes a slot for a metered request. Otherwise it sends a busy message and reports false.
-func (c *client) admitUploadLocked(opened *upload, seeded *watcher) bool {
-	s, candidate := c.server, c.newWaiterLocked(opened.request.priority, seeded)
+// admitUploadLocked takes a slot for a metered request, and returns by how much its reply ranks later on the uplink.
+// Otherwise it sends a busy message.
+func (c *client) admitUploadLocked(opened *upload, seeded *watcher) (delay time.Duration, isAdmitted bool) {
+	s, candidate := c.server, c.newTicketLocked(opened.request, seeded)
 	defer s.sendGrantsLocked()
 	next := s.findNextWaiterLocked()
-	isNext := next == nil || candidate.priority < s.waiters[next].priority
-	if c.hasGrantLocked() || (isNext && s.hasFreeSlotLocked(candidate.priority)) {
-		if opened.slotPriority = candidate.priority; c.hasGrantLocked() {
-			opened.slotPriority = min(candidate.priority, c.grantPriority) // It must fill the slot that was granted.
+	precedingCount, isFree := s.findFreeSlotLocked(candidate)
+	if c.hasGrantLocked() || (isFree && (next == nil || candidate.compareWork(s.waiters[next]) < 0)) {
+		if opened.ticket = candidate; c.hasGrantLocked() {
+			opened.ticket.priority = min(candidate.priority, c.grant.priority) // It must fill the slot that was granted.
 		}
-		opened.slotBytes = min(opened.request.maxSize, int(float64(s.getUploadRate(s.Self))*slotDuration.Seconds()))
-		c.slotBytes[opened.slotPriority] += opened.slotBytes
 		c.exportTime = time.Time{}
 		c.grantExpiry, c.meteredUploads, s.slotClients[c] = time.Time{}, append(c.meteredUploads, opened), struct{}{}
-		return true
+		return time.Duration(precedingCount * envFloat("DELAY", 1) * float64(slotDuration)), true
 	}
 	if previous, isWaiting := s.waiters[c]; !isWaiting || candidate.compare(previous) < 0 {
 		s.waiters[c] = candidate
 	}
 	c.link.Send(transport.ClassControl, startMessage(typeBusy, opened.id, 0))
-	return false
+	return 0, false
 }
 
 // releaseSlotLocked does nothing for an upload that has no slot.
@@ -180,11 +190,10 @@ func (c *client) releaseSlotLocked(ended *upload, wasSent bool) {
 	if index < 0 {
 		return
 	}
-	c.slotBytes[ended.slotPriority] -= ended.slotBytes
 	if c.meteredUploads = slices.Delete(c.meteredUploads, index, index+1); wasSent {
 		s.lastSentStart, s.lastSentTime = ended.startTime, time.Now()
-		if ended.export != nil {
-			c.exportPriority, c.exportTime = ended.slotPriority, time.Now()
+		if seeded := ended.ticket.seeded; seeded != nil && seeded.exportedBytes < seeded.key.root.Size {
+			c.lastExport, c.exportTime = ended.ticket, time.Now()
 		}
 	}
 	s.sendGrantsLocked()
@@ -192,8 +201,11 @@ func (c *client) releaseSlotLocked(ended *upload, wasSent bool) {
 
 // sendGrantsLocked gives the free slots to the waiting clients. While any remain, a timer follows the expiry of slots.
 func (s *server) sendGrantsLocked() {
-	for next := s.findNextWaiterLocked(); next != nil && s.hasFreeSlotLocked(s.waiters[next].priority); next = s.findNextWaiterLocked() {
-		next.grantPriority = s.waiters[next].priority
+	for next := s.findNextWaiterLocked(); next != nil; next = s.findNextWaiterLocked() {
+		if _, isFree := s.findFreeSlotLocked(s.waiters[next]); !isFree {
+			break
+		}
+		next.grant = s.waiters[next]
 		delete(s.waiters, next)
 		next.grantExpiry, s.slotClients[next] = time.Now().Add(next.getGrantTimeout()), struct{}{}
 		next.link.Send(transport.ClassControl, startMessage(typeGrant, 0, 0))

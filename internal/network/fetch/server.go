@@ -53,15 +53,11 @@ type client struct {
 	unsentBytes [priorityCount]int
 	readerCount int
 	watchers    map[uint64]*watcher
-	// The client has a grant for grantPriority until grantExpiry.
-	grantPriority priority
-	grantExpiry   time.Time
-	// A seeded part was sent to the client with exportPriority at exportTime, which its next admission resets.
-	exportPriority priority
-	exportTime     time.Time
-	// meteredUploads is in the order of admission. slotBytes sums their field of that name.
+	// grant is valid until grantExpiry. lastExport was sent at exportTime, which the client's next admission resets.
+	grant, lastExport       ticket
+	grantExpiry, exportTime time.Time
+	// meteredUploads is in the order of admission.
 	meteredUploads []*upload
-	slotBytes      [priorityCount]int
 }
 
 // upload is one request of a client, until its reply is sent.
@@ -72,10 +68,8 @@ type upload struct {
 	startTime time.Time
 	// export is nil unless the request is for a part that this device seeds.
 	export *export
-	// slotPriority is the priority with which a metered request competes for a slot.
-	slotPriority priority
-	// slotBytes is the size of the reply, up to one slot.
-	slotBytes int
+	// ticket is set for a metered request.
+	ticket ticket
 	// cancelSending is nil until the reply is with the link.
 	cancelSending func()
 }
@@ -84,7 +78,7 @@ func newServer(shared *environment) *server {
 	return &server{
 		environment: shared, isServed: map[claim.ProjectID]bool{}, trees: map[treeKey]*watchedTree{}, pushEndTimes: map[treeKey]time.Time{},
 		blockedClients: map[*client]struct{}{}, links: map[claim.DeviceID][]Link{},
-		admissionState: admissionState{slotClients: map[*client]struct{}{}, waiters: map[*client]waiter{}},
+		admissionState: admissionState{slotClients: map[*client]struct{}{}, waiters: map[*client]ticket{}},
 	}
 }
 
@@ -150,14 +144,19 @@ func (c *client) handleRequest(id uint64, received request) error {
 		c.sendEmptyReply(id)
 		return nil
 	}
-	if isMetered(c.link, received.priority, received.partIndex) && !c.admitUploadLocked(opened, seeded) {
-		return nil
+	uploadRank := rank{received.priority, time.Now().Add(received.slack)}
+	if isMetered(c.link, received.priority, received.partIndex) {
+		delay, isAdmitted := c.admitUploadLocked(opened, seeded)
+		if !isAdmitted {
+			return nil
+		}
+		uploadRank = rank{min(received.priority, opened.ticket.priority), time.Now().Add(delay)}
 	}
 	if seeded != nil {
 		seeded.tree.addRecipientLocked(c, opened)
 	}
 	c.uploads[id] = opened
-	c.queue.putItem(opened, c.rankUploadLocked(opened))
+	c.queue.putItem(opened, uploadRank)
 	c.startUploadsLocked()
 	return nil
 }

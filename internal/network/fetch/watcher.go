@@ -10,13 +10,12 @@ import (
 
 // watchedTree is the server's state of a tree while it has watchers.
 type watchedTree struct {
-	key      treeKey
-	watchers []*watcher
+	key       treeKey
+	startTime time.Time
+	watchers  []*watcher
 	// exports holds the parts that this device has seeded, by index. exportedBytes is their size.
 	exports       map[int]*export
 	exportedBytes int64
-	// requestCounts counts the admitted requests for each part.
-	requestCounts map[int]int
 }
 
 // watcher is a watch of a remote peer.
@@ -57,28 +56,11 @@ func (c *client) addWatcherLocked(id uint64, key treeKey) *watcher {
 		}
 	}
 	if s.trees[key] == nil {
-		s.trees[key] = &watchedTree{key: key}
+		s.trees[key] = &watchedTree{key: key, startTime: time.Now()}
 	}
 	added := &watcher{client: c, id: id, tree: s.trees[key]}
 	c.watchers[id], added.tree.watchers = added, append(added.tree.watchers, added)
 	return added
-}
-
-// rankUploadLocked sends metered replies in the order of their admission, but the parts that this device has sent least first.
-func (c *client) rankUploadLocked(opened *upload) rank {
-	const repeatDelay = time.Second
-	received, w := opened.request, c.watchers[opened.request.watchID]
-	if w == nil || !isMetered(c.link, received.priority, received.partIndex) {
-		return rank{received.priority, time.Now().Add(received.slack)}
-	}
-	if w.tree.requestCounts == nil {
-		w.tree.requestCounts = map[int]int{}
-	}
-	w.tree.requestCounts[received.partIndex]++
-	if opened.export != nil { // Keepers wait for it, whoever gets it.
-		received.priority = min(received.priority, priorityCurrent)
-	}
-	return rank{received.priority, time.Now().Add(time.Duration(w.tree.requestCounts[received.partIndex]) * repeatDelay)}
 }
 
 // handleUnwatch returns the tree that was watched, if any.
