@@ -92,7 +92,7 @@ func (c *client) newTicketLocked(received request, seeded *watcher) ticket {
 	if seeded == nil {
 		return result
 	}
-	if part := seeded.tree.exports[received.partIndex]; part == nil || part.recipientCount == 0 {
+	if part := seeded.tree.exports[received.partIndex]; part == nil || part.recipientCount == part.openCount {
 		result.seeded = seeded.tree
 	}
 	switch {

@@ -18,7 +18,6 @@ const (
 	minEditSpreadDelay             = 200 * time.Millisecond
 	minSpreadDelay, maxSpreadDelay = 2 * time.Second, 30 * time.Second
 	exportGrowthFactor             = 3
-	minStuckDuration               = 10 * time.Second
 	// The parts of a pushed document are withheld for pushedDelayFactor times its upload and forwardingDelay, and
 	// for at most maxPushedDelay.
 	pushedDelayFactor               = 2
@@ -186,23 +185,23 @@ func (e *export) endUploadLocked(wasSent bool) {
 			e.announceLocked(offer{kind: offerReleased})
 		}
 	case wasTaken && e.openCount == 0:
-		e.server.runLockedAfter(e.spreadDelay, e.releaseLocked)
+		e.server.runLockedAfter(e.spreadDelay, func() { e.releaseLocked(e.limit * exportGrowthFactor) })
 	}
 }
 
-func (e *export) releaseLocked() {
-	e.limit *= exportGrowthFactor
+func (e *export) releaseLocked(limit int) {
+	e.limit = limit
 	e.announceLocked(offer{kind: offerReleased})
 }
 
-// scheduleStuckCheckLocked releases a taken part whose upload lags for long. Its recipient is the bottleneck then.
+// scheduleStuckCheckLocked allows one more recipient of a taken part whose upload lags. The first is the bottleneck then.
 func (e *export) scheduleStuckCheckLocked(recipient *client, open *upload) {
 	limit := e.limit
-	e.server.runLockedAfter(max(e.spreadDelay, minStuckDuration), func() {
+	e.server.runLockedAfter(max(e.spreadDelay, minSpreadDelay), func() {
 		switch {
 		case e.limit != limit || recipient.uploads[open.id] != open || !e.isTaken():
 		case recipient.isLaggingLocked(open):
-			e.releaseLocked()
+			e.releaseLocked(limit + 1)
 		default:
 			e.scheduleStuckCheckLocked(recipient, open)
 		}
