@@ -21,7 +21,7 @@ const (
 	// share its other end.
 	uploadSlotCount, downloadSlotCount = 3, 3
 	// A reply that takes less than slotDuration of the uplink uses that fraction of a slot, but at least minSlotShare.
-	minSlotShare = 1.0 / 64
+	slotDuration, minSlotShare = 250 * time.Millisecond, 1.0 / 64
 	// A grant reserves its slot for grantTimeout and two round trips.
 	grantTimeout = 200 * time.Millisecond
 	// A client that is far faster than this device ranks as if it had waited for clientLead longer, and a host shorter.
@@ -29,8 +29,6 @@ const (
 	// After busyTimeout without a grant, the client asks again.
 	busyTimeout = 20 * time.Second
 )
-
-var slotDuration = time.Duration(envFloat("SLOT", 500)) * time.Millisecond
 
 // isMetered reports whether a request for a part needs a slot.
 func isMetered(link Link, requestPriority priority, partIndex int) bool {
@@ -143,10 +141,9 @@ func (c *client) getGrantTimeout() time.Duration { return grantTimeout + 2*c.lin
 
 func (c *client) hasGrantLocked() bool { return time.Now().Before(c.grantExpiry) }
 
-// findFreeSlotLocked returns the slots of the work that precedes candidate. No slot is free while that fills the uplink,
-// since a reply would delay it, or wait behind it without a bound.
-func (s *server) findFreeSlotLocked(candidate ticket) (precedingCount float64, isFree bool) {
-	var usedCount float64
+// hasFreeSlotLocked is also false while preceding work fills the uplink. A reply would delay that, or wait without a bound.
+func (s *server) hasFreeSlotLocked(candidate ticket) bool {
+	var usedCount, precedingCount float64
 	isPreceding := func(other ticket) bool { return other.compareWork(candidate) < 0 }
 	for c := range s.slotClients {
 		isExpected := time.Since(c.exportTime) < c.getGrantTimeout()
@@ -159,29 +156,28 @@ func (s *server) findFreeSlotLocked(candidate ticket) (precedingCount float64, i
 			precedingCount++ // Its next request is probably on its way.
 		}
 	}
-	return precedingCount, usedCount < uploadSlotCount && precedingCount < uploadSlotCount-1
+	return usedCount < uploadSlotCount && precedingCount < uploadSlotCount-1
 }
 
-// admitUploadLocked takes a slot for a metered request, and returns by how much its reply ranks later on the uplink.
-// Otherwise it sends a busy message.
-func (c *client) admitUploadLocked(opened *upload, seeded *watcher) (delay time.Duration, isAdmitted bool) {
+// admitUploadLocked takes a slot for a metered request. Otherwise it sends a busy message and reports false.
+func (c *client) admitUploadLocked(opened *upload, seeded *watcher) bool {
 	s, candidate := c.server, c.newTicketLocked(opened.request, seeded)
 	defer s.sendGrantsLocked()
 	next := s.findNextWaiterLocked()
-	precedingCount, isFree := s.findFreeSlotLocked(candidate)
-	if c.hasGrantLocked() || (isFree && (next == nil || candidate.compareWork(s.waiters[next]) < 0)) {
+	isNext := next == nil || candidate.compareWork(s.waiters[next]) < 0
+	if c.hasGrantLocked() || (isNext && s.hasFreeSlotLocked(candidate)) {
 		if opened.ticket = candidate; c.hasGrantLocked() {
 			opened.ticket.priority = min(candidate.priority, c.grant.priority) // It must fill the slot that was granted.
 		}
 		c.exportTime = time.Time{}
 		c.grantExpiry, c.meteredUploads, s.slotClients[c] = time.Time{}, append(c.meteredUploads, opened), struct{}{}
-		return time.Duration(precedingCount * envFloat("DELAY", 1) * float64(slotDuration)), true
+		return true
 	}
 	if previous, isWaiting := s.waiters[c]; !isWaiting || candidate.compare(previous) < 0 {
 		s.waiters[c] = candidate
 	}
 	c.link.Send(transport.ClassControl, startMessage(typeBusy, opened.id, 0))
-	return 0, false
+	return false
 }
 
 // releaseSlotLocked does nothing for an upload that has no slot.
@@ -201,10 +197,7 @@ func (c *client) releaseSlotLocked(ended *upload, wasSent bool) {
 
 // sendGrantsLocked gives the free slots to the waiting clients. While any remain, a timer follows the expiry of slots.
 func (s *server) sendGrantsLocked() {
-	for next := s.findNextWaiterLocked(); next != nil; next = s.findNextWaiterLocked() {
-		if _, isFree := s.findFreeSlotLocked(s.waiters[next]); !isFree {
-			break
-		}
+	for next := s.findNextWaiterLocked(); next != nil && s.hasFreeSlotLocked(s.waiters[next]); next = s.findNextWaiterLocked() {
 		next.grant = s.waiters[next]
 		delete(s.waiters, next)
 		next.grantExpiry, s.slotClients[next] = time.Now().Add(next.getGrantTimeout()), struct{}{}

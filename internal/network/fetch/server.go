@@ -146,11 +146,13 @@ func (c *client) handleRequest(id uint64, received request) error {
 	}
 	uploadRank := rank{received.priority, time.Now().Add(received.slack)}
 	if isMetered(c.link, received.priority, received.partIndex) {
-		delay, isAdmitted := c.admitUploadLocked(opened, seeded)
-		if !isAdmitted {
+		if !c.admitUploadLocked(opened, seeded) {
 			return nil
 		}
-		uploadRank = rank{min(received.priority, opened.ticket.priority), time.Now().Add(delay)}
+		// Such replies leave in the order of admission. Keepers wait for a seeded part, whoever gets it.
+		if uploadRank.deadline = time.Now(); seeded != nil {
+			uploadRank.priority = min(received.priority, priorityCurrent)
+		}
 	}
 	if seeded != nil {
 		seeded.tree.addRecipientLocked(c, opened)
