@@ -109,11 +109,13 @@ func (s *source) checkCallsLocked() {
 }
 
 func (c *call) getStallTimeout() time.Duration {
-	timeout := bulkStallTimeout
+	timeout, backoff := bulkStallTimeout, c.source.downloader.stallBackoffs[c.class]
 	if c.class == transport.ClassEdit {
 		timeout = editStallTimeout
+	} else if c.source.link.IsSlow() && !c.source.link.IsDownlinkFull() {
+		backoff = min(backoff, 1) // The late sources have slow paths of their own.
 	}
-	return (timeout + 2*c.source.link.RoundTrip()) << min(max(c.units[0].moveCount, c.source.downloader.stallBackoffs[c.class]), maxMoveCount)
+	return (timeout + 2*c.source.link.RoundTrip()) << min(max(c.units[0].moveCount, backoff), maxMoveCount)
 }
 
 // estimateQueueDelay returns how long the reply may wait at its source behind those of the other slots.
@@ -174,17 +176,18 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 	}
 }
 
-// gainsFromMove reports whether an idle holder would finish in half the time. The usual cause of a slow reply is this
-// household's downlink, so a reply moves only if no other source is sending, or once if it loses little or that link has room.
+// gainsFromMove reports whether a holder that has no more urgent work would finish in half the time. The usual cause of a
+// slow reply is this household's downlink, so it moves only if no other source is sending, or if it lags while that has room.
 func (c *call) gainsFromMove(requested *unit, h *holder) bool {
 	other, current := h.source, c.request.priority
 	elapsed, minGain, progress := time.Since(c.sendTime), minMoveGain*c.getStallTimeout(), c.measureProgress()
+	hasWork := other.countRequestedBytes(current) > 0 || (len(other.queue) > 0 && other.queue[0].rank.compare(h.download.getRank()) <= 0)
 	switch {
 	case elapsed <= minGain:
 		return false
 	case other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit:
 		return true
-	case other.countRequestedBytes(current) > 0 || other.isBusy(current) || h.getTier(requested) > tierOutside:
+	case hasWork || other.isBusy(current) || h.getTier(requested) > tierOutside:
 		return false
 	}
 	isAlone := true
@@ -192,11 +195,7 @@ func (c *call) gainsFromMove(requested *unit, h *holder) bool {
 		isAlone = isAlone && (busy == c.source || busy.countRequestedBytes(current) == 0)
 	}
 	remaining := time.Duration(float64(elapsed) * min((1-progress)/progress, 100))
-	hasSlowPath := c.source.isLagging && !c.source.link.IsDownlinkFull()
-	mayMove := isAlone || (other.isMeasured() && (progress < maxLostShare || hasSlowPath))
-	if requested.moveCount > 0 {
-		mayMove = isAlone && other.isMeasured()
-	}
+	mayMove := (isAlone && (requested.moveCount == 0 || other.isMeasured())) || (c.source.isLagging && !c.source.link.IsDownlinkFull())
 	return mayMove && 2*other.estimateDuration(current, c.size)+minGain < remaining
 }
 
