@@ -69,11 +69,51 @@ The first run with slots (600 peers, seed 1) left a clip's first copy at 65 and 
   so a lagging reply also moves while the downlink has room. With both, it took 64 s.
 - A slot that was granted at one priority and filled at a lower one looked free, so eight clients were admitted at once.
 
+## The order of an author's clips
+
+The next full-size run had a clip's first copy at 45 and 108 s. I replayed each author's saves at the rate of distinct parts that its log showed, always sending the clip with the least remaining bytes.
+
+| Seconds: half, 90% | Clips | Actual | That order | And at 85% of the link |
+| --- | --- | --- | --- | --- |
+| Authors on 20 Mbit/s | 67 | 48, 94 | 40, 98 | 37, 93 |
+| Authors on 100 Mbit/s | 70 | 42, 113 | 16, 105 | 12, 50 |
+| All | 137 | 44, 104 | 25, 101 | 19, 75 |
+
+So slow authors were near their limit. The four fast ones had 8 to 11 replies open, of up to five clips, since a chunk is a third of their slot. They sent 7.5 to 8.7 MB/s of distinct parts, on machines that were short of CPU time.
+The authors save as much as their links carry, so no order meets both goals below 85% of the link. Ageing that lowers the 90% to 84 s raises the median to 38 s.
+
+A request for a later clip now gets no slot while earlier clips fill two, and a slot is 250 ms of the uplink instead of 500. The runs below have one author on 100 Mbit/s, 18 clips and 12 receivers on emulated links, once each.
+Other work disturbed the machine, so each row is compared with the ideal order at its own rate.
+
+| Variant | Distinct MB/s | Median: actual; ideal | Delay by a clip's last parts, 90% | Repeated MB/s |
+| --- | --- | --- | --- | --- |
+| Before | 11.0 | 14.8 s; 7.7 s | 7.3 s | 0.30 |
+| Slots by clip | 10.7 | 18.7 s; 7.6 s | 10.2 s | 0.27 |
+| And a second recipient after 2 s instead of 10 | 9.0 | 14.0 s; 6.5 s | 3.6 s | 0.53 |
+| And slots of 250 ms (chosen) | 9.2 | 8.2 s; 7.2 s | 0.9 s | 0.10 |
+| And replies of later clips ranked up to 0.5 s later on the uplink (dropped) | 9.2 | 9.7 s; 11.0 s | 1.4 s | 0.07 |
+
+The second and third rows also had the dropped change, and the first two a slower keeper. The last three ran at the same time, beside other meshes on the same cores. A later pair, in which the machine's host took 30% of the CPU time, showed no difference between the first and the chosen variant.
+
+- **Wrong guess: the order alone would do.** Clips waited for single parts that had gone to receivers with full downlinks, which got a slot whenever the fast receiver had fewer than six requests open.
+- **Failed: ranking such a part low on the uplink.** It then waited 10 to 15 s behind the others, and so did its clip.
+- Collisions in the first round trip cost an empty reply each and no time, so they stay.
+
+## Moves
+
+Behind slow downlinks at full size, and in `cooperative`, about a quarter of the requests were canceled after 3 to 5 s, and the next source was as slow. Yet a keeper's last parts stayed on slow paths for 30 to 100 s.
+A part could move only once while another source was sending, and a few silent relays could raise all timeouts 16-fold. A slow reply now moves only to a holder that has no more urgent work, and then as often as that gains time.
+Keeping the partial chunks of canceled replies was not built, since few remain.
+
+## Replaced versions and documents
+
+- A laptop that returned got 21 replaced versions of one project only after the footage of another, 115 s later. Ranking all short old versions before footage would make a new keeper fetch a whole history first, so each project has a budget of 32 MiB.
+- With documents among 60 peers, followers and hosts pulled a document from its slow author while that was pushing it, and pushes that need 1.1 s took up to 7 s. The author now withholds it for twice its upload time.
+  It says so in an offer, since silence would start a search for holders.
+
 ## What is next
 
-- `cooperative` has little margin. Its author with 5 Mbit/s also relays, and 30 keepers return at once.
-- A household with three keepers forwards 1.37 copies, since each has three slots. Slots should belong to the household.
-- Receivers do not coordinate priorities within a household, so a host's copies share the downlink equally with a keeper's footage.
-- A canceled reply loses the part of its chunk that has arrived.
+- A household with three keepers forwards 1.37 copies. Its uplink is simply full for the whole transfer, so slots for each household would not lower that.
+- Receivers do not coordinate priorities within a household, so a host's copies share the downlink equally with a keeper's footage. The last households at full size had full downlinks with under 2% of duplicates.
 - The search budget was tested only in simulated time, which has no processor limit.
-- The package has about 6,200 lines without the push tree, where the aim was 5,700 with it.
+- The package has about 6,300 lines without the push tree, where the aim was 5,700 with it. Each mechanism that I examined has a measured gain in this entry or in [the scheduler's](transfer-scheduler.md), except a ranking by request counts, which is deleted.

@@ -1,0 +1,43 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+// On a path of this rate, a part takes over 100 s.
+const stragglerRate = 5000
+
+func TestLastPartsLeaveSeveralSlowSources(t *testing.T) {
+	simtest.Run(t, 5, func(_ *testing.T, mesh *simtest.Mesh) {
+		keeper, fast, project, data := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film"), testutil.GenerateBytes(1, 1_500_000)
+		keeper.SetOffline(true)
+		fast.PutFile(project, "clip", data)
+		mesh.WaitUntilSynced(project, mesh.Nodes[1:]...)
+		mesh.Advance(time.Minute) // A recent edit would be pushed.
+		fast.SetOffline(true)
+		for _, slow := range mesh.Nodes[2:] {
+			mesh.SetConditions(slow, keeper, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: stragglerRate})
+		}
+		keeper.SetOffline(false)
+		mesh.Advance(20 * time.Second)
+		fast.SetOffline(false)
+		mesh.WaitUntil(40*time.Second, "the keeper has the clip", func() bool { return keeper.Content.CountMissing(project) == 0 })
+		keeper.WaitForFile(0, project, "clip", data)
+	})
+}
+
+func TestSeededPartLeavesAFirstHopWithAFullDownlink(t *testing.T) {
+	simtest.Run(t, 3, func(_ *testing.T, mesh *simtest.Mesh) {
+		author, keeper, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
+		mesh.CreateHousehold(homeRate, author)
+		mesh.CreateHousehold(cableRate, keeper)
+		mesh.CreateHousehold(cableRate, mesh.Nodes[2]).SetRates(cableRate, stragglerRate)
+		author.PutFile(project, "clip", testutil.GenerateBytes(1, 4<<20))
+		mesh.Advance(time.Second)
+		mesh.WaitUntil(9*time.Second, "the other keeper has the clip", func() bool { return keeper.Content.CountMissing(project) == 0 })
+	})
+}
