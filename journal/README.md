@@ -21,6 +21,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Storing a series of versions](version-series.md)
 - [Private projects, readers and guests](private-projects.md)
 - [Scopes of blobs, and storage format 4](blob-scopes.md)
+- [Upgrading a mesh in use from 0.2.0](upgrade-under-load.md)
 - [Counting copies by physical disk](copies-by-disk.md)
 - [Tables of contents in packs](pack-tables.md)
 - [Footage through `get`, `put` and `offload`](data-path.md)

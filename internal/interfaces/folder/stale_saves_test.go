@@ -86,6 +86,19 @@ func TestSaveAfterAReloadSupersedes(t *testing.T) {
 	}
 }
 
+// The read events do not name the program, so that of a search tool counts as the editor's reload.
+func TestSaveKeepsAVersionThatOnlyAnotherProgramHasRead(t *testing.T) {
+	a, b := startStaleEditor(t, linux)
+	runShell(t, b.Root, "grep -q edit "+reelName)
+	saveMethods["rename"](b, secondReel)
+	syncDevices(a, b)
+	var violation error
+	if b.readFiles()[formatConflictName(reelName, firstReel)] != firstReel {
+		violation = errors.New("the save has replaced a version that only grep had read")
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
 func TestAccessesThatAreNoReload(t *testing.T) {
 	t.Parallel()
 	for name, access := range map[string]func(a, b *device){

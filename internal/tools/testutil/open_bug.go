@@ -7,7 +7,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("expected the open bug, actual none: replace ExpectFailure by RequireNoError, and update the README's known issues")
+		t.Errorf("expected the open bug, actual none: replace ExpectFailure by RequireNoError, and update docs/known-issues.md")
 	} else {
 		t.Logf("expected failure: %v", violation)
 	}
