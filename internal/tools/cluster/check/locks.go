@@ -156,7 +156,7 @@ func (g *actionGroup) checkSavesSurvive() {
 	}
 	for _, save := range g.listSuccessful(history.ActionSaveLocked) {
 		if !g.hasFinalValue(save.SHA256) && !g.wasReplacedByHolder(save) {
-			g.rejectAction(Locks, save, "is in no file at the end, and no later holder of the lock had listed it")
+			g.rejectAction(Locks, save, "is in no file at the end, and no later holder of the lock was entitled to replace it")
 		}
 	}
 	for _, save := range g.listEditorSaves() {
@@ -166,10 +166,28 @@ func (g *actionGroup) checkSavesSurvive() {
 	}
 }
 
-// wasReplacedByHolder reports that a peer which was given the lock too has listed save, and then saved over it.
+// wasReplacedByHolder reports that a peer which was given the lock too has listed save, and then saved over it. A peer
+// that has lost the lock to the author of save is not entitled to that.
 func (g *actionGroup) wasReplacedByHolder(save *history.Action) bool {
 	return save.Ref != "" && slices.ContainsFunc(g.actions, func(other *history.Action) bool {
-		return other.Kind == history.ActionSaveLocked && other.ReplacedRef == save.Ref && mayHaveRun(other)
+		isReplacement := other.Kind == history.ActionSaveLocked && other.ReplacedRef == save.Ref && mayHaveRun(other)
+		return isReplacement && g.mayHaveSaved(other) && !g.hasLostLock(other.Peer, save)
+	})
+}
+
+// mayHaveSaved requires a trace of a save without a response: its bytes at the end, or a later save of its path
+// that has listed another version than save did.
+func (g *actionGroup) mayHaveSaved(save *history.Action) bool {
+	return save.Outcome == history.OutcomeOK || g.hasFinalValue(save.SHA256) || slices.ContainsFunc(g.actions, func(later *history.Action) bool {
+		return later.Kind == history.ActionSaveLocked && later.Path == save.Path && later != save && later.End >= save.Start && later.ReplacedRef != save.ReplacedRef
+	})
+}
+
+// hasLostLock reports that the lock of the path of save ends with its author as the holder, and peer as a loser.
+func (g *actionGroup) hasLostLock(peer int, save *history.Action) bool {
+	return slices.ContainsFunc(g.listSuccessful(history.ActionListLocks), func(listing *history.Action) bool {
+		lock, isLocked := listing.Locks[save.Path]
+		return isLocked && lock.Holder == save.Peer && slices.Contains(lock.Losers, peer)
 	})
 }
 

@@ -49,6 +49,24 @@ func TestLocksAndStaleSaves(t *testing.T) {
 			r.addAction(history.ActionSaveLocked, 1, "a").ReplacedRef = listedRef
 		}
 	}
+	replaceWithoutResponse := func(replacement string) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			r.addAction(history.ActionSaveLocked, 0, "b").Ref = "first"
+			second := r.addAction(history.ActionSaveLocked, 1, "b")
+			second.ReplacedRef, second.SHA256, second.Outcome = "first", replacement, history.OutcomeIndeterminate
+			r.addFaults(1, schedule.Kill)
+			second.End = r.advanceClock()
+			r.addFaults(1, schedule.Restart)
+		}
+	}
+	replaceAsLoserOrHolder := func(lock history.Lock) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			replaceLockedSave("first")(r)
+			for peer := range 2 {
+				r.addAction(history.ActionListLocks, peer, "").Locks = map[string]history.Lock{"b": lock}
+			}
+		}
+	}
 	files, secondWins := map[int]string{0: "a", 1: "a"}, history.Lock{Holder: 1, Losers: []int{0}}
 	runActionScenarios(t, schedule.FeatureLocks, []int{0, 1}, history.ActionSaveLocked, history.ActionScanLocal, []actionScenario{
 		{"lock after an unlock", "", func(r *actionRecorder) {
@@ -67,6 +85,10 @@ func TestLocksAndStaleSaves(t *testing.T) {
 		{"peers name different holders", Convergence, lockAcrossPartition(true, history.Lock{Holder: 0}, secondWins), files},
 		{"later holder replaces a save that it has listed", "", replaceLockedSave("first"), files},
 		{"later holder has listed another version", Locks, replaceLockedSave("initial"), files},
+		{"final holder replaces a loser's save", "", replaceAsLoserOrHolder(secondWins), files},
+		{"loser replaces the final holder's save", Locks, replaceAsLoserOrHolder(history.Lock{Holder: 0, Losers: []int{1}}), files},
+		{"replacement without a response is in a file", "", replaceWithoutResponse("a"), files},
+		{"replacement without a response is in no file", Locks, replaceWithoutResponse("c"), files},
 		{"save under a lock is lost", Locks, recordNothing, map[int]string{0: "b", 1: "b"}},
 	})
 	// These scenarios record their own audit.
