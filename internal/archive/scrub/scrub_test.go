@@ -47,8 +47,8 @@ func TestBitRotIsNeverSpreadAndIsRepaired(t *testing.T) {
 	intact.WaitForFile(project, "day1/clip", clip)
 	intact.Stop()
 	damaged.Stop() // It would serve the intact bytes of its push from memory.
-	damaged.FlipStoredBit(clip[:64], 0)
 	damaged.Start()
+	damaged.FlipStoredBit(clip[:64], 0)
 
 	mesh.CreateProject("film", damaged, newKeeper)
 	if _, err := newKeeper.Namespace().OpenFile(t.Context(), project, "day1/clip", namespace.OpenOptions{Wait: time.Second}); !errors.Is(err, errcode.Incomplete) {

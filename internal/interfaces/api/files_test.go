@@ -66,12 +66,12 @@ func TestAbortedUploadSavesNothing(t *testing.T) {
 	}
 }
 
-// damageStoredBytes flips a bit of pattern in the peer's packs, and returns the restarted server. The next request is the
-// first to read the blob: on a running peer, the push of its save could find the damage earlier.
+// damageStoredBytes flips a bit of pattern in the packs of the running server that it returns. It restarts the peer
+// first, so that the next request finds the damage, and not the push of the save.
 func damageStoredBytes(server *apitest.Server, pattern string) *apitest.Server {
-	server.Stop()
-	server.Node.FlipStoredBit([]byte(pattern), 0)
-	return server.Restart()
+	restarted := server.Restart()
+	restarted.Node.FlipStoredBit([]byte(pattern), 0)
+	return restarted
 }
 
 func TestDamageAbortsAStartedResponse(t *testing.T) {
