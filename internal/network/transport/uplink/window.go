@@ -33,7 +33,7 @@ const (
 	// a multiple of competingPeriod. At that time all devices of the link yield together, to see whose queue it is.
 	foreignQueueDuration, competingPeriod = 3 * time.Second, 20 * time.Second
 	minForeignDelay                       = maxJitter * 4 / 5
-	competingRate, maxCompetingSize       = 400 << 10, 384 << 10
+	competingRate, maxCompetingSize       = 384 << 10, 384 << 10
 )
 
 // windowSettings are the constants of one use of a window.
@@ -110,10 +110,10 @@ func newWindow(settings windowSettings) window {
 
 // hasRoom reports whether another block may start, and records that the window is the limit if not.
 func (w *window) hasRoom(inFlight float64, now time.Time) bool {
-	w.applyRest(now)
 	if inFlight >= w.size/2 && w.size > w.restSize {
 		w.restTime = now
 	}
+	w.applyRest(now)
 	if inFlight >= w.size {
 		w.markLimited(now)
 	}
@@ -176,11 +176,15 @@ func (w *window) compete(sample delaySample) bool {
 	size := min(competingRate*(sample.baseRoundTrip+sample.queueDelay).Seconds(), maxCompetingSize) / float64(sample.shareCount)
 	isForeign := sample.now.Sub(w.yieldTime) > foreignQueueDuration && sample.queueDelay > minForeignDelay && !sample.isPathFull && !sample.isPaused
 	if w.competeEnd.IsZero() && isForeign && w.size < size/4 {
-		w.size, w.yieldDelay = max(size, w.minSize), sample.queueDelay
+		w.yieldDelay = sample.queueDelay
 		// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
 		w.competeEnd = sample.now.Add(competingPeriod - sample.now.Sub(sample.now.Truncate(competingPeriod)))
 	}
-	return !w.competeEnd.IsZero()
+	if w.competeEnd.IsZero() {
+		return false
+	}
+	w.size = max(size, w.minSize) // The rate stays the same while the other program's queue grows and shrinks.
+	return true
 }
 
 func (w *window) increase(sample delaySample, target time.Duration) {
