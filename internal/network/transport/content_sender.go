@@ -109,6 +109,9 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 			return err
 		}
 	}
+	if s.stream.Conn() == s.link.conn {
+		s.link.recordWrite()
+	}
 	if last := blocks[len(blocks)-1]; s.link.IsSlow() && last.Size > 0 {
 		s.tuneSocket(last.Message.Priority.Class)
 	}

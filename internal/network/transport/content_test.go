@@ -92,16 +92,25 @@ func TestMalformedBlockClosesTheLink(t *testing.T) {
 	}
 }
 
-func TestKeepAliveOfEitherSideIsHeardByBoth(t *testing.T) {
+func TestKeepAliveOfEitherSideStartsHeartbeatsThatNeedNoAnswer(t *testing.T) {
 	t.Parallel()
 	for side := range 2 {
 		a, b := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps)
 		ends := []*Link{a.connectTo(t, b), b.waitForLink(t, a)}
 		ends[side].KeepAlive()
-		for index := range 4 {
-			startTime := time.Now()
-			waitUntil(t, "a heartbeat", func() bool { return ends[index%2].LastHeard().After(startTime) })
+		waitForHeartbeats := func() (sentBytes int64) {
+			for range 3 {
+				startTime := time.Now()
+				waitUntil(t, "a heartbeat", func() bool { return ends[side].LastHeard().After(startTime) })
+			}
+			sentBytes, _ = ends[side].Stats()
+			return sentBytes
 		}
+		// The first intervals may include the end of the handshake.
+		waitUntil(t, "heartbeats without an answer", func() bool {
+			sentBytes := waitForHeartbeats()
+			return waitForHeartbeats() == sentBytes
+		})
 	}
 }
 

@@ -113,6 +113,9 @@ func (l *Link) handleFrame(received frame) error {
 		return nil
 	case frameHouseholdReport:
 		return l.handleHouseholdReport(received.payload)
+	case frameHeartbeatRequest:
+		l.transport.heartbeats.addLink(l)
+		return nil
 	case framePause:
 		return l.handlePause(received.payload)
 	case framePing, framePong:

@@ -97,6 +97,7 @@ func (s *controlSender) writeFrames(frames []frame) error {
 	if err := s.link.checkRemote(); err != nil {
 		return err
 	}
+	s.link.recordWrite()
 	if s.link.IsSlow() && slices.ContainsFunc(frames, func(queued frame) bool { return queued.kind == frameMessage }) {
 		defer s.link.contentSenders[ClassEdit].queue.RecordControlMessage()
 	}

@@ -32,6 +32,7 @@ const (
 	frameBulkRequest
 	framePause
 	frameHouseholdReport
+	frameHeartbeatRequest
 
 	frameKindBits = 4
 )

@@ -80,8 +80,9 @@ type Link struct {
 	callCount     atomic.Int64
 	// The next three are durations.
 	roundTrip, minRoundTrip, clockOffset atomic.Int64
-	// The next four are nanoseconds since the link opened.
+	// The next six are nanoseconds since the link opened.
 	lastBacklogProgress, throttleExpiry, lastHeard atomic.Int64
+	lastWritten, heartbeatExpiry                   atomic.Int64
 	lastReceived                                   [classCount]atomic.Int64
 	// receiveWindow is the last value of announceReceiveWindow, and remoteReceiveWindow the remote's. 0 means no limit.
 	receiveWindow, remoteReceiveWindow atomic.Int64

@@ -69,13 +69,13 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 	if isActive || hasPendingBlockAck || l.controlReceiver.hasPendingAck() {
 		l.control.enqueueFrames()
 	}
-	// Calls have no acknowledgments, so pings watch the link while one waits.
-	isCalling := l.callCount.Load() > 0
-	if time.Since(l.getProbeTime()) >= probeSweepCount*interval || (isCalling && newBytes == 0) {
+	// Calls and heartbeats have no acknowledgments, so pings watch the link while it waits for one.
+	isWatched := l.callCount.Load() > 0 || l.expectsHeartbeats()
+	if time.Since(l.getProbeTime()) >= probeSweepCount*interval || (isWatched && newBytes == 0) {
 		l.Ping()
 	}
 	isWaiting := l.checkSilence(interval, newBytes > 0 || isControlBusy, isOnTime)
-	return l.checkNeed() || isWaiting || isActive || isCalling || hasTraffic
+	return l.checkNeed() || isWaiting || isActive || isWatched || hasTraffic
 }
 
 // checkSilence reports whether the link waits for the remote device, and closes it after too long.

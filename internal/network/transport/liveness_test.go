@@ -52,6 +52,7 @@ func TestSilentLinkCloses(t *testing.T) {
 		"control message": func(link *Link) { link.Send(ClassControl, []byte{1}) },
 		"bulk message":    func(link *Link) { link.Send(ClassBulk, []byte{1}) },
 		"call":            func(link *Link) { _, _ = link.callService(context.Background(), "test", nil) },
+		"heartbeats":      (*Link).KeepAlive,
 		"idle probe":      func(*Link) {},
 	}
 	for name, trigger := range triggers {

@@ -128,9 +128,14 @@ func TestQueueCallsItsWriterOnlyAfterStart(t *testing.T) {
 	callCount := 0
 	edits, _ := NewScheduler(noLimiter{}, func(Report) {}).AddLink(Path{IsShared: true, RoundTrip: time.Second}, func() { callCount++ }, func() {})
 	defer edits.Close()
-	edits.SendProbe()
+	sendProbe := func() {
+		edits.scheduler.mutex.Lock()
+		defer edits.scheduler.mutex.Unlock()
+		edits.sendProbeLocked(0, time.Now())
+	}
+	sendProbe()
 	testutil.RequireIdentical(t, "calls before Start", 0, callCount)
 	edits.Start()
-	edits.SendProbe()
+	sendProbe()
 	testutil.RequireIdentical(t, "calls after Start", 1, callCount)
 }

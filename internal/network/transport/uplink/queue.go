@@ -254,13 +254,7 @@ func (q *Queue) TakeBlocks() []Block {
 	return blocks
 }
 
-// SendProbe releases a BlockProbe, unless the link has stalled.
-func (q *Queue) SendProbe() {
-	q.scheduler.mutex.Lock()
-	defer q.scheduler.mutex.Unlock()
-	q.sendProbeLocked(0, time.Now())
-}
-
+// sendProbeLocked releases a BlockProbe, unless the link has stalled or has sent a block within minInterval.
 func (q *Queue) sendProbeLocked(minInterval time.Duration, now time.Time) bool {
 	isAckOverdue := len(q.sent) > 0 && q.isStalled(now) && !q.sent[len(q.sent)-1].isAckDelayed
 	isDue := q.isStarted && !q.isClosed && now.Sub(q.lastSendTime) >= minInterval && !isAckOverdue
