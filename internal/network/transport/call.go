@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"sync"
+	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
@@ -22,7 +25,7 @@ const addressSweepCount = 4
 // ErrCallInterrupted means that the connection closed during a call, which the handler may have received.
 var ErrCallInterrupted = errors.New("the link closed during the call")
 
-// CallHandler answers a request of a member. ctx ends when the caller cancels or the link closes.
+// CallHandler answers a request of a member. ctx ends when it returns, the caller cancels or the link closes.
 // The caller receives the error's text and errcode class.
 type CallHandler = func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error)
 
@@ -63,11 +66,50 @@ func (t *Transport) waitForAddress(ctx context.Context, device claim.DeviceID) {
 	})
 }
 
+// callService reuses the stream of an earlier call if it can. Opening and closing one takes three times the writes of the call.
 func (l *Link) callService(ctx context.Context, service string, request []byte) ([]byte, error) {
 	l.callCount.Add(1)
 	defer l.callCount.Add(-1)
 	l.transport.sweeper.requestSweep()
-	return sendRequest(ctx, l.conn, callProtocol, append(codec.AppendBytes(nil, service), request...))
+	request = append(codec.AppendBytes(nil, service), request...)
+	if err := cmp.Or(checkMessageSize(uint64(len(request))), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	stream := l.idleCallStream.Swap(nil)
+	if stream == nil {
+		opened, err := p2phost.OpenStream(ctx, l.conn, callProtocol)
+		if err != nil {
+			return nil, err
+		}
+		stream = &opened
+	}
+	result, err := exchangePackets(ctx, *stream, request)
+	if err != nil || !l.hasFlag(flagNeeded|flagRelay) || !l.idleCallStream.CompareAndSwap(nil, stream) {
+		_ = (*stream).Reset()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decodeResult(result)
+}
+
+// closeIdleCallStream lets both sides see that no call needs the link.
+func (l *Link) closeIdleCallStream() {
+	if stream := l.idleCallStream.Swap(nil); stream != nil {
+		l.tasks.Go(func() { _ = (*stream).Reset() }) // It may wait for the socket.
+	}
+}
+
+// exchangePackets sends request and returns the packet that comes back. stream is reusable only after a success.
+func exchangePackets(ctx context.Context, stream network.Stream, request []byte) (response []byte, err error) {
+	stopReset := context.AfterFunc(ctx, func() { _ = stream.Reset() })
+	if _, err = stream.Write(appendPacket(nil, request)); err == nil {
+		response, err = readPacket(stream, MaxMessageSize)
+	}
+	if !stopReset() || err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return response, nil
 }
 
 // sendRequest sends one packet on a new stream, and returns the result that comes back.
@@ -79,40 +121,46 @@ func sendRequest(ctx context.Context, conn network.Conn, id protocol.ID, request
 	if err != nil {
 		return nil, err
 	}
-	resetStream := func() { _ = stream.Reset() }
-	defer resetStream()
-	defer context.AfterFunc(ctx, resetStream)()
-	if _, err := stream.Write(appendPacket(nil, request)); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	response, err := readResult(stream, MaxMessageSize)
+	defer func() { _ = stream.Reset() }()
+	result, err := exchangePackets(ctx, stream, request)
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return nil, err
 	}
-	return response, nil
+	return decodeResult(result)
 }
 
-// serveRequest answers sendRequest, and returns once the caller has closed the stream.
-func (t *Transport) serveRequest(stream network.Stream, maxSize int64, answer CallHandler) {
-	defer stream.Close()
-	request, err := readPacket(stream, maxSize)
+// serveRequests answers up to maxCount requests in turn. It returns once the caller has closed stream, or has sent a
+// request before the previous answer.
+func (t *Transport) serveRequests(stream network.Stream, maxSize int64, maxCount int, answer CallHandler) {
 	ctx, cancel := context.WithCancel(t.ctx)
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	defer stream.Close()
 	defer cancel()
-	t.tasks.Go(func() {
-		_, _ = io.Copy(io.Discard, stream)
-		cancel()
-	})
-	var response []byte
-	if err == nil {
-		response, err = answer(ctx, getRemoteDevice(stream.Conn()), request)
+	var isHandlerRunning atomic.Bool
+	for range maxCount {
+		request, err := readPacket(stream, maxSize)
+		if isHandlerRunning.Load() {
+			return
+		}
+		if answering.Wait(); err != nil {
+			_, _ = stream.Write(appendPacket(nil, encodeResult(nil, err))) // The caller may have gone.
+			break
+		}
+		isHandlerRunning.Store(true)
+		answering.Go(func() {
+			handlerCtx, cancelHandler := context.WithCancel(ctx)
+			defer cancelHandler()
+			result := encodeResult(answer(handlerCtx, getRemoteDevice(stream.Conn()), request))
+			isHandlerRunning.Store(false)
+			_, _ = stream.Write(appendPacket(nil, result)) // The next read fails too.
+		})
 	}
-	if _, err := stream.Write(appendPacket(nil, encodeResult(response, err))); err == nil {
-		<-ctx.Done()
-	}
+	_, _ = io.Copy(io.Discard, stream)
 }
 
 func (t *Transport) serveCall(stream network.Stream) {
-	t.serveRequest(stream, MaxMessageSize, func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
+	t.serveRequests(stream, MaxMessageSize, math.MaxInt, func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 		decoder := codec.NewDecoder(request)
 		service := string(decoder.ReadBytes())
 		if err := cmp.Or(decoder.Err(), t.checkMember(remote)); err != nil {

@@ -201,7 +201,7 @@ func dialIssuer(ctx context.Context, host *p2phost.Host, issuer claim.DeviceID, 
 func (t *Transport) serveInvite(stream network.Stream) {
 	defer p2phost.Abort(stream.Conn())
 	_ = stream.SetDeadline(time.Now().Add(2 * p2phost.HandshakeTimeout))
-	t.serveRequest(stream, maxInviteRequestSize, func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
+	t.serveRequests(stream, maxInviteRequestSize, 1, func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 		decoder := codec.NewDecoder(request)
 		meshID, issuer := decoder.ReadRef(), claim.DeviceID(decoder.ReadRef())
 		if err := cmp.Or(decoder.Err(), t.checkMesh(meshID)); err != nil {

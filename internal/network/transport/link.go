@@ -78,6 +78,8 @@ type Link struct {
 	// hasRemoteLoss is set while the remote's acknowledgments report heavy loss in its direction.
 	hasRemoteLoss atomic.Bool
 	callCount     atomic.Int64
+	// idleCallStream, unless nil, has carried a call and awaits the next.
+	idleCallStream atomic.Pointer[network.Stream]
 	// The next three are durations.
 	roundTrip, minRoundTrip, clockOffset atomic.Int64
 	// The next six are nanoseconds since the link opened.

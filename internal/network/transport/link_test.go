@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -115,6 +117,49 @@ func TestCall(t *testing.T) {
 	testutil.RequireIdentical(t, "class", errcode.NotFound, errcode.Classify(err))
 	_, err = a.Call(ctx, b.self, "test", []byte("block"))
 	testutil.RequireIdentical(t, "error", context.Canceled, err)
+	<-canceled
+}
+
+func TestCallsShareOneStreamWhileTheLinkIsNeeded(t *testing.T) {
+	a, b := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps)
+	link := a.connectTo(t, b)
+	b.HandleCalls("test", func(_ context.Context, _ claim.DeviceID, request []byte) ([]byte, error) { return request, nil })
+	listCallStreamIDs := func() (ids []string) {
+		for _, stream := range b.waitForLink(t, a).conn.GetStreams() {
+			if stream.Protocol() == callProtocol {
+				ids = append(ids, stream.ID())
+			}
+		}
+		return ids
+	}
+	_, err := a.Call(t.Context(), b.self, "absent", nil)
+	testutil.RequireIdentical(t, "class", errcode.NotFound, errcode.Classify(err))
+	firstIDs := listCallStreamIDs()
+	testutil.RequireIdentical(t, "call streams", 1, len(firstIDs))
+	for index := range byte(100) {
+		response, err := a.Call(t.Context(), b.self, "test", []byte{index})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, []byte{index}, response)
+	}
+	testutil.RequireEqual(t, firstIDs, listCallStreamIDs())
+	link.SetNeeded(false)
+	a.runSweeps(1)
+	waitUntil(t, "the end of the call stream", func() bool { return len(listCallStreamIDs()) == 0 })
+}
+
+func TestRequestBeforeThePreviousAnswerCancelsTheCall(t *testing.T) {
+	a, b := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps)
+	canceled := make(chan struct{})
+	b.HandleCalls("test", func(ctx context.Context, _ claim.DeviceID, _ []byte) ([]byte, error) {
+		<-ctx.Done()
+		close(canceled) // A second call would panic.
+		return nil, nil
+	})
+	stream, err := p2phost.OpenStream(t.Context(), a.connectTo(t, b).conn, callProtocol)
+	testutil.RequireNoError(t, err)
+	request := codec.AppendBytes(nil, "test")
+	_, err = stream.Write(appendPacket(appendPacket(nil, request), request))
+	testutil.RequireNoError(t, err)
 	<-canceled
 }
 

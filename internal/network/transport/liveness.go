@@ -124,7 +124,9 @@ func (l *Link) checkNeed() (isUnneeded bool) {
 		return stream.Protocol() != linkProtocol && stream.Protocol() != editProtocol && stream.Protocol() != bulkProtocol
 	}
 	hasOtherStream := func(conn network.Conn) bool { return slices.ContainsFunc(conn.GetStreams(), isOtherStream) }
-	isUnneeded = !l.hasFlag(flagNeeded | flagRelay)
+	if isUnneeded = !l.hasFlag(flagNeeded | flagRelay); isUnneeded {
+		l.closeIdleCallStream()
+	}
 	if !isUnneeded || slices.ContainsFunc(l.listConns(), hasOtherStream) {
 		l.liveness.unneededSweepCount = 0
 	} else if l.liveness.unneededSweepCount++; l.liveness.unneededSweepCount > unneededSweepLimit {
