@@ -98,7 +98,8 @@ func (s *controlSender) writeFrames(frames []frame) error {
 		return err
 	}
 	s.link.recordWrite()
-	if s.link.IsSlow() && slices.ContainsFunc(frames, func(queued frame) bool { return queued.kind == frameMessage }) {
+	isMessage := func(queued frame) bool { return queued.kind == frameMessage }
+	if s.link.IsSlow() && slices.ContainsFunc(frames, isMessage) && s.link.socket.HasFrequentLoss() {
 		defer s.link.contentSenders[ClassEdit].queue.RecordControlMessage()
 	}
 	totalSize := 0

@@ -11,6 +11,8 @@ const (
 	// minHeavyLossCount segments, and ends at half of that ratio.
 	lossHorizon                          = 200
 	minHeavyLossRatio, minHeavyLossCount = 0.12, 1.5
+	// minFrequentLossRatio is more than the rare overflows of a short buffer cause.
+	minFrequentLossRatio = 0.03
 	// Beyond maxRecoveryRoundTrip, TCP's own timeouts are little longer than necessary.
 	maxRecoveryRoundTrip = 500 * time.Millisecond
 )
@@ -51,6 +53,13 @@ func (s *Socket) AdaptToLoss() TCPInfo {
 		s.setShortTimeouts(needsShortTimeouts)
 	}
 	return info
+}
+
+// HasFrequentLoss reports the state at the last AdaptToLoss. It includes heavy loss.
+func (s *Socket) HasFrequentLoss() bool {
+	s.loss.mutex.Lock()
+	defer s.loss.mutex.Unlock()
+	return s.loss.lossCount > minFrequentLossRatio*s.loss.segmentCount
 }
 
 // HasHeavyLoss reports the state at the last AdaptToLoss.
