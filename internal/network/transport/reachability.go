@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -46,9 +47,11 @@ type reachability struct {
 	isTestNeeded atomic.Bool
 
 	// The remaining fields belong to the goroutine of run.
-	relayLinks     []*Link
-	testTime       time.Time
-	testLifetime   time.Duration
+	relayLinks   []*Link
+	testTime     time.Time
+	testLifetime time.Duration
+	// wasTestedOnLAN is set if the last test had no link that leaves the LAN, and so could not succeed.
+	wasTestedOnLAN bool
 	rateCheckTime  time.Time
 	rateCheckDelay time.Duration
 }
@@ -86,6 +89,9 @@ func (r *reachability) updateRelays() (isComplete bool) {
 		} else {
 			r.testReachability()
 		}
+	}
+	if r.wasTestedOnLAN && r.findTestLink() != nil {
+		r.testTime = time.Time{}
 	}
 	if r.testTime.IsZero() && len(r.relayLinks) > 0 {
 		r.testReachability()
@@ -203,11 +209,29 @@ func (r *reachability) publishRelays() {
 	})
 }
 
+// findTestLink returns a link on which a dial-back can succeed, or nil. A relay in this household can carry circuits,
+// but does not see the public address.
+func (r *reachability) findTestLink() *Link {
+	for _, link := range slices.Backward(r.relayLinks) {
+		if link.path == apitype.PathDirect && link.isOpen() {
+			return link
+		}
+	}
+	t := r.transport
+	for _, link := range t.ListLinks() {
+		if link.path == apitype.PathDirect && link.isOutbound && slices.Contains(t.book.Lookup(link.remote).Addresses, link.RemoteAddress()) {
+			return link
+		}
+	}
+	return nil
+}
+
 func (r *reachability) testReachability() {
 	t := r.transport
 	ctx, cancel := context.WithTimeout(t.ctx, 2*dialBackTimeout)
 	defer cancel()
-	testLink := r.relayLinks[len(r.relayLinks)-1]
+	testLink := cmp.Or(r.findTestLink(), r.relayLinks[len(r.relayLinks)-1])
+	r.wasTestedOnLAN = testLink.path != apitype.PathDirect
 	response, err := testLink.callService(ctx, dialBackService, binary.AppendUvarint(nil, uint64(t.location.getExternalPort())))
 	decoder := codec.NewDecoder(response)
 	address := addressbook.ReadAddress(decoder)

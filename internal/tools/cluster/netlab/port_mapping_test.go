@@ -82,3 +82,15 @@ func TestTwoMappedDevicesOfOneHomeAreBothRelays(t *testing.T) {
 		s.waitForPeerList(laptop, "two relays", func(list apitype.PeerList) bool { return len(list.Relays) == 2 })
 	})
 }
+
+// A dial-back through the first relay, which is on the same LAN, cannot confirm the mapping.
+func TestMappedDeviceDropsItsRelaysOnceItReachesAMemberOutsideItsLAN(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		router, _, _ := s.startMappedServer()
+		second := s.joinPeer(s.addHost(router))
+		s.waitForFirstAddress(second, router.PublicIP.String()+":")
+		s.waitForPeerList(second, "a relay", func(list apitype.PeerList) bool { return len(list.Relays) == 1 })
+		s.joinPeer(s.addHost(nil))
+		s.waitForPeerList(second, "no relay", func(list apitype.PeerList) bool { return len(list.Relays) == 0 })
+	})
+}
