@@ -135,21 +135,15 @@ func TestPeersThatNeverReturn(t *testing.T) {
 	if runtime.GOOS == "windows" {
 		t.Skip("Windows cannot pause a process")
 	}
-	peerDirectory := t.TempDir()
+	// The schedule takes a snapshot of peer 3, after which this wrapper fails its restart.
+	wrapperPath, err := filepath.Abs("testdata/pmesh-until-snapshot")
+	testutil.RequireNoError(t, err)
 	var stdout strings.Builder
-	command := newClusterCommand(t, "run", "testdata/no-return.jsonl", "--output", t.TempDir(), "--dir", peerDirectory, "--json")
+	command := newClusterCommand(t, "run", "testdata/no-return.jsonl", "--output", t.ArtifactDir(), "--json")
+	command.Args = append(command.Args, "--pmesh", wrapperPath)
+	command.Env = append(command.Env, "PMESH_TEST_BINARY="+clustertest.BuildBinary(t))
 	command.Stdout, command.Stderr = &stdout, t.Output()
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	// The snapshot shows that peer 3 has been killed. Without its configuration it cannot restart.
-	testutil.WaitUntil(t, func() error {
-		if _, err := os.Stat(filepath.Join(peerDirectory, "peer-3.snapshot", "store")); err != nil {
-			return err
-		}
-		return os.WriteFile(filepath.Join(peerDirectory, "peer-3", "config.toml"), []byte("="), 0o600)
-	})
-	if err := command.Wait(); command.ProcessState.ExitCode() != exitFailure {
+	if err := command.Run(); command.ProcessState.ExitCode() != exitFailure {
 		t.Errorf("expected exit code 1, actual %v", err)
 	}
 	var result report.Report

@@ -24,10 +24,10 @@ func TestStalledConnectionsAreBoundedAndBlockNoMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			peer := startPeer(t, 0)
 			existingLink := startPeer(t, 1).connectTo(t, peer)
-			// Only the limit closes a connection before this deadline.
-			deadline := time.Now().Add(p2phost.HandshakeTimeout)
 			var closedCount atomic.Int64
 			for range connCount {
+				// Only the limit closes a connection before this deadline.
+				deadline := time.Now().Add(p2phost.HandshakeTimeout)
 				conn, err := net.Dial("tcp", peer.host.ListenAddress().String())
 				testutil.RequireNoError(t, err)
 				t.Cleanup(func() { _ = conn.Close() })
