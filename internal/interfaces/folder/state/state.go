@@ -162,6 +162,7 @@ type Store struct {
 	installs   []Install
 	published  publishedChanges
 	deleted    deletedRecords
+	deferred   deferredIndex
 	err        error
 }
 
@@ -190,7 +191,7 @@ func openFile(path string, options Options) (*Store, error) {
 	s.err = catchDamage(s.migrateFormat1)
 	s.runQuery(func(t transaction) error {
 		s.hasIntents = t.header.Get([]byte(intentsKey)) != nil || t.header.Get([]byte(installsKey)) != nil
-		return json.Unmarshal(t.header.Get([]byte(headerKey)), &s.Header)
+		return errors.Join(json.Unmarshal(t.header.Get([]byte(headerKey)), &s.Header), s.deferred.loadKeys(t))
 	})
 	if s.savedHeader = s.Header; s.err != nil {
 		return nil, errors.Join(s.err, s.Close())
@@ -319,13 +320,16 @@ func (s *Store) applyChanges(tx *bbolt.Tx, intents []Intent) error {
 		}
 	}
 	t := openBuckets(tx)
+	if err := s.deferred.flushKeys(t, s.Header.LastID); err != nil {
+		return err
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.changes)) {
 		if s.changes[id].record == nil {
 			if previous, err := t.getRecord(id); err == nil && previous != nil {
 				s.deleted.addRecord(previous)
 			}
 		}
-		if err := t.setRecord(id, s.changes[id]); err != nil {
+		if err := t.setRecord(id, s.changes[id], &s.deferred); err != nil {
 			return err
 		}
 	}

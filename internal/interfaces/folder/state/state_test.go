@@ -2,7 +2,12 @@ package state
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -70,6 +75,44 @@ func TestUnidentifiedRecordIsFoundOnceItHasAnInode(t *testing.T) {
 	testutil.RequireNoError(t, store.Commit())
 	testutil.RequireEqual(t, []string{"installed"}, listNames(store.FindByIdentity(signature)))
 	testutil.RequireNoError(t, store.Err())
+}
+
+func TestPermanodesAreFoundThroughFlushesAndReopenings(t *testing.T) {
+	const permanodeCount, roundCount, changeCount = maxDeferredCount, 10, maxDeferredCount / 2
+	path, random := filepath.Join(t.TempDir(), "state"), rand.New(rand.NewPCG(1, 2))
+	getPermanode := func(index int) blob.Ref { return blob.ComputeRef(fmt.Append(nil, index)) }
+	store, records := openStore(t, path), map[ID]*Record{}
+	for round := range roundCount {
+		for range changeCount {
+			id := store.NewID()
+			if random.IntN(4) == 0 {
+				id = 1 + ID(random.Uint64N(uint64(id)))
+			}
+			records[id] = &Record{ID: id, Name: fmt.Sprint(id), LocalName: fmt.Sprint(id), IsIgnored: random.IntN(8) == 0}
+			if records[id].Permanode = getPermanode(random.IntN(permanodeCount)); random.IntN(8) == 0 {
+				delete(records, id)
+			}
+			store.SetRecord(id, records[id])
+		}
+		if testutil.RequireNoError(t, store.Commit()); round%3 == 1 {
+			testutil.RequireNoError(t, store.Close())
+			store = openStore(t, path)
+		}
+		expected, ignoredCount := map[blob.Ref][]string{}, 0
+		for _, id := range slices.Sorted(maps.Keys(records)) {
+			if expected[records[id].Permanode] = append(expected[records[id].Permanode], records[id].Name); records[id].IsIgnored {
+				ignoredCount++
+			}
+		}
+		for index := range permanodeCount {
+			permanode := getPermanode(index)
+			testutil.RequireEqual(t, expected[permanode], listNames(store.FindByPermanode(permanode)))
+		}
+		ignored, err := store.FindIgnored(slices.Collect(maps.Keys(expected)))
+		testutil.RequireNoError(t, errors.Join(err, store.Err()))
+		testutil.RequireEqual(t, ignoredCount, len(ignored))
+	}
+	testutil.RequireEqual(t, true, store.deferred.firstID > 2*maxDeferredCount)
 }
 
 func TestIntentsLastUntilTheNextCommit(t *testing.T) {

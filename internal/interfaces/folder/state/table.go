@@ -53,8 +53,11 @@ func encodePermanodePrefix(permanode blob.Ref) []byte {
 	return append([]byte{indexPermanode}, permanode[:8]...)
 }
 
-func (r *Record) listIndexKeys() [][]byte {
-	keys := [][]byte{appendID(encodeIdentity(indexIdentity, r.StatSignature), r.ID), appendID(encodePermanodePrefix(r.Permanode), r.ID)}
+func (r *Record) listIndexKeys(deferred *deferredIndex) [][]byte {
+	keys := [][]byte{appendID(encodeIdentity(indexIdentity, r.StatSignature), r.ID)}
+	if r.IsIgnored || !deferred.isDeferred(r.ID) {
+		keys = append(keys, appendID(encodePermanodePrefix(r.Permanode), r.ID))
+	}
 	if r.StatSignature.IsDirectory() {
 		keys = append(keys, appendID([]byte{indexDirectory}, r.ID))
 	}
@@ -73,17 +76,21 @@ func (t transaction) getRecord(id ID) (*Record, error) {
 	return nil, nil
 }
 
-func (t transaction) setRecord(id ID, change recordChange) error {
+func (t transaction) setRecord(id ID, change recordChange, deferred *deferredIndex) error {
 	record := change.record
 	previous, err := t.getRecord(id)
+	if err != nil {
+		return err
+	}
+	deferred.replaceRecord(previous, record)
 	var key, previousKey []byte
 	var indexKeys, previousIndexKeys [][]byte
 	if previous != nil {
-		previousKey, previousIndexKeys = previous.encodeKey(), previous.listIndexKeys()
+		previousKey, previousIndexKeys = previous.encodeKey(), previous.listIndexKeys(deferred)
 	}
 	if record != nil {
-		key, indexKeys = record.encodeKey(), record.listIndexKeys()
-		err = cmp.Or(err, t.records.Put(key, appendChecksum(key, appendRecord(make([]byte, 0, 192+len(record.Name)), record))))
+		key, indexKeys = record.encodeKey(), record.listIndexKeys(deferred)
+		err = t.records.Put(key, appendChecksum(key, appendRecord(make([]byte, 0, 192+len(record.Name)), record)))
 	}
 	for _, removed := range subtractKeys(previousIndexKeys, indexKeys) {
 		err = cmp.Or(err, t.index.Delete(removed))
@@ -129,9 +136,12 @@ func (t transaction) searchIndex(prefix []byte, limit int) (ids []ID) {
 	return ids
 }
 
-func (s *Store) findRecords(prefix []byte, limit int) (records []*Record) {
+// findRecords returns the records whose index keys have prefix, and those of deferredIDs, in the order of their IDs.
+func (s *Store) findRecords(prefix []byte, limit int, deferredIDs ...ID) (records []*Record) {
 	s.runQuery(func(t transaction) error {
-		for _, id := range t.searchIndex(prefix, limit) {
+		ids := append(t.searchIndex(prefix, limit), deferredIDs...)
+		slices.Sort(ids)
+		for _, id := range slices.Compact(ids) {
 			record, err := t.getRecord(id)
 			if record == nil || err != nil {
 				return cmp.Or(err, newDamageError(prefix, errors.New("the index names an absent record")))
@@ -190,7 +200,7 @@ func (s *Store) FindByIdentity(signature localfs.StatSignature) []*Record {
 
 // FindByPermanode returns the records of permanode: that of its real name and those of its conflict copies.
 func (s *Store) FindByPermanode(permanode blob.Ref) []*Record {
-	records := s.findRecords(encodePermanodePrefix(permanode), math.MaxInt)
+	records := s.findRecords(encodePermanodePrefix(permanode), math.MaxInt, s.deferred.ids[permanode]...)
 	return slices.DeleteFunc(records, func(record *Record) bool { return record.Permanode != permanode })
 }
 
