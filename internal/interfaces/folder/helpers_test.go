@@ -86,6 +86,13 @@ func (d *device) requireNoError(err error) {
 
 func (d *device) addFolder(remotePath string) {
 	d.startSync()
+	// Mesh.CreateProject waits only for the keepers.
+	testutil.WaitUntil(d.T, func() error {
+		if project, _ := d.node.Catalog().GetProject(d.project); project.Name != projectName {
+			return errors.New("the device's catalog lacks the project")
+		}
+		return nil
+	})
 	_, err := d.manager.AddFolder(d.T.Context(), projectName, remotePath, d.Root)
 	d.requireNoError(err)
 }
