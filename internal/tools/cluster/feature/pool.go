@@ -20,7 +20,7 @@ const (
 	poolWriterCount                                                              = 3
 	leavingHostIndex, revokedHostIndex, firstSmallHostIndex, firstLargeHostIndex = 3, 4, 5, 7
 	// minPoolGroupSize leaves three large hosts, so that every file has room for its copies.
-	minPoolGroupSize, maxPoolGroupSize, maxPoolGroupCount = 10, 19, 12
+	minPoolGroupSize, maxPoolGroupSize, maxPoolGroupCount = 10, 27, 12
 )
 
 // A small host fills up during the load.
