@@ -53,6 +53,14 @@ func TestEachDiskHasOneCountedCopy(t *testing.T) {
 	}
 }
 
+func TestHostMakesNoRoomForATreeThatItsDiskHas(t *testing.T) {
+	v := buildViewOnDisks(2, onDisks(1, 1), onDisks(1, 1), onDisks(1, 2))
+	v.Roles[2].RoomBytes = 0
+	tree := Tree{Size: 1}.WithState(1, Held)
+	testutil.RequireEqual(t, true, v.Assess(tree).IsStuck())
+	testutil.RequireEqual(t, []bool{false, true}, []bool{v.MayGive(tree, 2), v.MayGive(tree, 3)})
+}
+
 func TestTakersAreOnDifferentMachinesIfPossible(t *testing.T) {
 	v := buildViewOnDisks(2, onDisks(1, 1), onDisks(1, 2), onDisks(1, 3), onDisks(2, 4))
 	for permanode := range uint64(50) {

@@ -24,11 +24,14 @@ func (c Copy) FindReceivers(giver HostKey, minHeldCount int) (receivers []HostKe
 		len(a.members) >= min(c.View.CopyCount, c.View.MemberCount)
 }
 
-// MayGive reports whether host may make room for a stuck tree: it lacks the tree and could hold it.
+// MayGive reports whether host may make room for a stuck tree: it lacks the tree, could hold it, and its copy would count.
 func (v *View) MayGive(t Tree, host HostKey) bool {
 	role, isHost := v.FindRole(host)
 	state := t.GetState(host)
-	return isHost && role.isWilling() && role.CapacityBytes >= t.Size && (state == None || state == Declined)
+	if !isHost || !role.isWilling() || role.CapacityBytes < t.Size || (state != None && state != Declined) {
+		return false
+	}
+	return v.SharedDisks == nil || !v.hasDiskOf(new(v.countHoldings(t)), role.Host)
 }
 
 // KeepsReservation reports whether the reservation of host is needed. Several full hosts may reserve a stuck tree at once,
