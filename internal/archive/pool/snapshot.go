@@ -63,7 +63,11 @@ func (s *snapshot) getGroup(id claim.ProjectID) *snapshotGroup {
 			})
 		}
 	}
-	s.groups[id] = &snapshotGroup{placement.NewView(project.copyCount, roles), logs}
+	view := placement.NewView(project.copyCount, roles)
+	if s.ledger.poolSize > placement.MaxUngroupedCount {
+		view.SmallTreeKey = uint64(computeProjectKey(id))
+	}
+	s.groups[id] = &snapshotGroup{view, logs}
 	return s.groups[id]
 }
 

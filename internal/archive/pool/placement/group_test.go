@@ -153,3 +153,27 @@ func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestNewSmallTreesOfAGroupShareItsFirstFastHosts(t *testing.T) {
+	const lostHost = 99
+	view := newTestView(3, "abcdefghijkl", 1<<30)
+	view.SmallTreeKey = 1
+	for _, role := range view.Roles[:8] {
+		role.Link = LinkSlow
+	}
+	listTakers := func(size int64, holdings ...Holding) (takers []HostKey) {
+		for permanode := range uint64(200) {
+			takers = append(takers, view.Assess(Tree{Permanode: permanode, Size: size, Holdings: holdings}).Takers...)
+		}
+		slices.Sort(takers)
+		return slices.Compact(takers)
+	}
+	first := listTakers(maxSmallSize)
+	testutil.RequireEqual(t, 3, len(first))
+	testutil.RequireEqual(t, true, first[0] >= 8)
+	testutil.RequireEqual(t, first[1:], listTakers(maxSmallSize, Holding{first[0], Held}))
+
+	// Larger trees and repairs spread over the group.
+	testutil.RequireEqual(t, len(view.Roles), len(listTakers(maxSmallSize+1)))
+	testutil.RequireEqual(t, len(view.Roles), len(listTakers(maxSmallSize, Holding{lostHost, Held})))
+}

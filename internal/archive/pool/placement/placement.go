@@ -102,6 +102,9 @@ type View struct {
 	// HostCount, DiskCount and MemberCount count the staying hosts. MemberCount does not exceed DiskCount.
 	HostCount, DiskCount, MemberCount int
 	SharedDisks                       SharedDisks
+	// SmallTreeKey, unless 0, ranks the hosts for all new small trees, in place of each permanode. Only the first few hosts of
+	// a group then link to the keepers, fetch edits and sign records for them.
+	SmallTreeKey uint64
 	indexes                           map[HostKey]int
 }
 
@@ -221,8 +224,12 @@ const (
 	penaltySlow      = 2
 )
 
-// minFootageSize is the size from which a new tree avoids slow hosts.
-const minFootageSize = 4 << 20
+const (
+	// minFootageSize is the size from which a new tree avoids slow hosts.
+	minFootageSize = 4 << 20
+	// maxSmallSize bounds the trees to which View.SmallTreeKey applies. They have few of a pool's bytes.
+	maxSmallSize = 512 << 10
+)
 
 // candidate is a host with its rank for one tree.
 type candidate struct {
@@ -241,9 +248,11 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 	// If twice the number of copies have declined, the cause is not with them, and further hosts would only decline too.
 	passesOver := a.DeclinedCount < 2*v.CopyCount
 	isShort := a.CountCopies() < v.CopyCount
-	measureDistance := computeDistance
+	key, measureDistance, avoidsSlow := t.Permanode, computeDistance, false
 	if v.isRepair(t) {
 		measureDistance = computeBaseDistance // The few open hosts would limit its speed.
+	} else if v.SmallTreeKey != 0 && t.Size <= maxSmallSize {
+		key, avoidsSlow = v.SmallTreeKey, true // The edits of a project can fill a slow link.
 	}
 	var candidates []candidate
 	for _, role := range v.Roles {
@@ -251,8 +260,8 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 			continue
 		}
 		if state := t.GetState(role.Key); state == Declined || state == None {
-			tier := role.computeTier(t.Size >= minFootageSize && a.SourceCount == 0, state == Declined && passesOver)
-			candidates = append(candidates, candidate{role.Host, tier, measureDistance(t.Permanode, role.Host)})
+			tier := role.computeTier(t.Size >= minFootageSize && a.SourceCount == 0, avoidsSlow, state == Declined && passesOver)
+			candidates = append(candidates, candidate{role.Host, tier, measureDistance(key, role.Host)})
 		}
 	}
 	if len(candidates) > 1 && t.ListRelatedHosts != nil {
@@ -284,8 +293,8 @@ func (v *View) isRepair(t Tree) bool {
 
 // computeTier lets a nearly full host count as a slow one, so that its room lasts for repairs and edits. A host whose link
 // has not been measured is not passed over, and a repair spreads over all hosts, because their downlinks rarely limit it.
-func (r Role) computeTier(isNewFootage, isPassedOver bool) (tier int) {
-	if isNewFootage && (r.Link == LinkSlow || r.IsNearlyFull()) {
+func (r Role) computeTier(isNewFootage, avoidsSlow, isPassedOver bool) (tier int) {
+	if (r.Link == LinkSlow && (isNewFootage || avoidsSlow)) || (isNewFootage && r.IsNearlyFull()) {
 		tier = penaltySlow
 	}
 	if r.IsSurplus {
