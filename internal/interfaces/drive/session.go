@@ -256,7 +256,7 @@ func (s *Session) Read(request ReadRequest, result *[]byte) error {
 				d.classifyHeaderLocked(open.file, *result, request.Offset)
 			}
 			if !open.isIndexer && length > 0 {
-				d.markLoadedLocked(open.file.Project, open.file.Source)
+				d.markReadLocked(open.file)
 			}
 			return nil
 		})

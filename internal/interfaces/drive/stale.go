@@ -50,6 +50,14 @@ func (d *Drive) markNameLoadedLocked(parent directoryKey, name string, source ve
 	d.setLoadedLocked(newNameKey(parent, name), loadedVersion{Claim: source.Claim, Ref: source.Content.Root.Ref})
 }
 
+// markReadLocked follows a read of f. A writable handle loads its name only then, and not when it is opened.
+func (d *Drive) markReadLocked(f *file) {
+	d.markLoadedLocked(f.Project, f.Source)
+	if s := f.slot; s != nil && !s.base.isZero() && s.base.Permanode == f.Source.Permanode {
+		d.markNameLoadedLocked(s.directory.directoryKey, s.name, f.Source)
+	}
+}
+
 // markSavedLocked records that programs have the bytes of published, which s has saved.
 func (d *Drive) markSavedLocked(s *slot, published version) {
 	if !published.isZero() && !published.IsConflict {

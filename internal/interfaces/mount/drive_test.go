@@ -5,6 +5,7 @@ package mount_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -249,9 +250,22 @@ func TestSaveOverAnUnreadVersionIsAConflict(t *testing.T) {
 }
 
 func TestSaveOverAnUnreadReplacementIsAConflict(t *testing.T) {
+	for name, flags := range map[string]int{"read-only handle": os.O_RDONLY, "writable handle": os.O_RDWR} {
+		t.Run(name, func(t *testing.T) { checkSaveOverUnreadReplacement(t, flags) })
+	}
+}
+
+func checkSaveOverUnreadReplacement(t *testing.T, openFlags int) {
 	d, other := startDrive(t)
 	d.WriteFile("film/cut.prj", "first")
-	d.waitForLocal("cut.prj", "first")
+	testutil.WaitUntil(t, func() error {
+		_, err := os.Stat(d.getPath("cut.prj"))
+		return err
+	})
+	file := d.openLocal("cut.prj", openFlags)
+	loaded, readErr := io.ReadAll(file)
+	testutil.RequireNoError(t, errors.Join(readErr, file.Close()))
+	testutil.RequireEqual(t, "first", string(loaded))
 	other.WriteFile("film/new", "second")
 	waitForPublished(t, other, "cut.prj", "first")
 	_, deleteErr := other.Delete(t.Context(), "film/cut.prj", client.DeleteOptions{})
