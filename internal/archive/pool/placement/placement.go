@@ -105,7 +105,7 @@ type View struct {
 	// SmallTreeKey, unless 0, ranks the hosts for all new small trees, in place of each permanode. Only the first few hosts of
 	// a group then link to the keepers, fetch edits and sign records for them.
 	SmallTreeKey uint64
-	indexes                           map[HostKey]int
+	indexes      map[HostKey]int
 }
 
 // NewView returns a view that shares the hosts of roles, so it sees later changes of their RoomBytes.
