@@ -48,6 +48,9 @@ func (d *demo) startHosts(ctx context.Context) error {
 			return err
 		}
 		host := added[0]
+		if err := launcher.WaitForCatalog(ctx, d.peers[studio], host); err != nil {
+			return err
+		}
 		d.printPeerLine(host.Name, fmt.Sprintf("pool join --capacity %dMiB %s", hostCapacity>>20, pooledProject))
 		if _, err := host.Client().JoinPool(ctx, apitype.PoolJoinRequest{CapacityBytes: hostCapacity, Projects: []string{pooledProject}}); err != nil {
 			return err
