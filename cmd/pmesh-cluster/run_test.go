@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -13,9 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/report"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -68,36 +70,34 @@ func TestTwoHostsReplayOneSchedule(t *testing.T) {
 	}
 	clustertest.RunIsolated(t, func(t *testing.T) {
 		var invite []byte
-		var commands []*exec.Cmd
 		var historyPaths []string
+		// The runners bound their setup themselves, so the waits for their files end when one of them fails.
+		runners, ctx := errgroup.WithContext(t.Context())
+		waitForFile := func(historyPath, name string) (data []byte) {
+			testutil.RequireNoError(t, launcher.WaitUntil(ctx, func() (err error) {
+				data, err = os.ReadFile(filepath.Join(filepath.Dir(historyPath), name))
+				return err
+			}))
+			return data
+		}
 		for hostIndex := range 2 {
 			outputDirectory := t.TempDir()
 			command := newClusterCommand(t, "run", everyOperationPath, "--output", outputDirectory, "--hosts", "127.0.0.2,127.0.0.3",
 				"--host-index", fmt.Sprint(hostIndex), "--invite", string(invite), "--timeout", "15s")
 			command.Stderr = t.Output()
-			if err := command.Start(); err != nil {
-				t.Fatal(err)
-			}
-			commands, historyPaths = append(commands, command), append(historyPaths, filepath.Join(outputDirectory, historyFileName))
-			testutil.WaitUntil(t, func() (err error) {
-				invite, err = os.ReadFile(filepath.Join(filepath.Dir(historyPaths[0]), inviteFileName))
-				return err
-			})
+			runners.Go(command.Run)
+			historyPaths = append(historyPaths, filepath.Join(outputDirectory, historyFileName))
+			invite = waitForFile(historyPaths[0], inviteFileName)
 		}
 		for _, historyPath := range historyPaths {
-			testutil.WaitUntil(t, func() error {
-				_, err := os.Stat(filepath.Join(filepath.Dir(historyPath), readyFileName))
-				return err
-			})
+			waitForFile(historyPath, readyFileName)
 		}
 		startTime := time.Now().Add(5*time.Second).AppendFormat(nil, time.RFC3339Nano)
 		for _, historyPath := range historyPaths {
 			testutil.RequireNoError(t, os.WriteFile(filepath.Join(filepath.Dir(historyPath), startFileName), startTime, 0o600))
 		}
-		for _, command := range commands {
-			if err := command.Wait(); err != nil {
-				t.Error(err)
-			}
+		if err := runners.Wait(); err != nil {
+			t.Error(err)
 		}
 		checkEveryOperation(t, historyPaths...)
 	})

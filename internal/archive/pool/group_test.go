@@ -8,6 +8,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -29,13 +30,20 @@ func (f *fixture) splitHosts(hosts []*apitest.Server) (group, others []*apitest.
 	return group, others
 }
 
-// waitForGroup waits until the group has groupSize hosts in the writer's catalog, and the others have no claim of the project.
+// waitForGroup waits until the group has groupSize hosts in the catalogs of the writer and of those hosts,
+// and the others have no claim of the project.
 func (f *fixture) waitForGroup(hosts []*apitest.Server) (group, others []*apitest.Server) {
 	f.t.Helper()
 	testutil.WaitUntil(f.t, func() error {
-		subscriberCount := len(f.writer.Node.Catalog().ListSubscribers(f.project))
-		if group, others = f.splitHosts(hosts); len(group) != groupSize || subscriberCount != groupSize+1 {
-			return fmt.Errorf("expected %d hosts in the group, actual %d of %d subscribers", groupSize, len(group), subscriberCount)
+		group, others = f.splitHosts(hosts)
+		for _, observer := range append([]*apitest.Server{f.writer}, group...) {
+			subscribers := observer.Node.Catalog().ListSubscribers(f.project)
+			isUnlisted := func(host *apitest.Server) bool {
+				return !slices.ContainsFunc(subscribers, func(listed catalog.Subscriber) bool { return listed.Device == host.Node.DeviceID() })
+			}
+			if len(group) != groupSize || len(subscribers) != groupSize+1 || slices.ContainsFunc(group, isUnlisted) {
+				return fmt.Errorf("%s: expected %d hosts in the group, actual %d, and the subscribers %v", observer.Node.DeviceName(), groupSize, len(group), subscribers)
+			}
 		}
 		for _, host := range others {
 			if claims, err := host.Node.Sets().GetClaimSet(f.project).Summarize(); claims.Count > 0 || err != nil {
