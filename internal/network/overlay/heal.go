@@ -28,7 +28,8 @@ type searchRestart struct {
 
 // recordConnection precedes the reset of member's attempts.
 func (s *Selector) recordConnection(member *candidate) {
-	if s.restart.hasLostLink && member.attempts != nil && s.dialCount >= maxFarDialCount {
+	mayBePartition := s.restart.hasLostLink || s.wideSearch.hasMostlyFailed()
+	if mayBePartition && member.attempts != nil && s.dialCount >= maxFarDialCount {
 		s.restart.lateDialStart = member.attempts.firstStart
 	}
 }

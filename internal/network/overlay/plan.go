@@ -46,9 +46,11 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 		builder.scheduleUpdate(s.dialSamples.expiry)
 	}
 	slices.SortStableFunc(builder.dueDials, func(a, b dueDial) int { return cmp.Compare(a.priority, b.priority) })
+	s.wideSearch.isLimited = false
 	for _, dial := range builder.dueDials {
-		if s.dialCount >= maxNearDialCount || (dial.priority >= nearRank && s.dialCount >= maxFarDialCount) {
-			break
+		if s.dialCount >= s.getMaxDialCount(dial, now) {
+			s.wideSearch.isLimited = s.wideSearch.isLimited || dial.member.attempts == nil
+			continue
 		}
 		if member := dial.member; !member.isDialing {
 			if member.attempts == nil {

@@ -59,8 +59,9 @@ func (c *candidate) addJitter(delay time.Duration) time.Duration {
 }
 
 // ExpediteProject makes the near and the recent devices that the rings of project skip due, each at most once in
-// expeditedRetryDelay. It reports whether the plan may have changed.
-func (s *Selector) ExpediteProject(project claim.ProjectID) (hasChanged bool) {
+// expeditedRetryDelay, and allows a wide search. It reports whether the plan may have changed.
+func (s *Selector) ExpediteProject(project claim.ProjectID, now time.Time) (hasChanged bool) {
+	s.wideSearch.expiry, hasChanged = now.Add(wideSearchDuration), s.wideSearch.isLimited
 	for _, ring := range s.rings[project] {
 		for rank, member := range ring.successors[:ring.findFirstConnected()] {
 			if (rank < nearRank || member.isRecent) && member.hasFailed() && !member.attempts.isExpedited {

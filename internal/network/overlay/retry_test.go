@@ -111,7 +111,7 @@ func TestAbsentDevicesShareABudgetAndEachIsDialedInTime(t *testing.T) {
 
 func TestSaveOrReturningDeviceExpeditesTheFirstSuccessors(t *testing.T) {
 	for name, trigger := range map[string]func(*dialSimulation){
-		"save":             func(s *dialSimulation) { s.ExpediteProject(claim.ProjectID{}) },
+		"save":             func(s *dialSimulation) { s.ExpediteProject(claim.ProjectID{}, s.now) },
 		"returning device": func(s *dialSimulation) { s.MarkConnected(newDevice(57)) },
 	} {
 		s := newDialSimulation(100, 0)

@@ -73,6 +73,7 @@ type Selector struct {
 	dialCount   int
 	dialSamples dialSamples
 	restart     searchRestart
+	wideSearch  wideSearch
 	// hubs is sorted.
 	hubs []claim.DeviceID
 	// absent holds the absent devices, and some that no longer are.
@@ -147,6 +148,9 @@ func (s *Selector) FinishDial(device claim.DeviceID, now time.Time) {
 	isCanceled := member.isCanceled
 	member.isDialing, member.isCanceled, member.followsHint = false, false, false
 	s.dialCount--
+	if !isCanceled && !member.hasFailed() {
+		s.wideSearch.recordFirstDial(member.attempts != nil)
+	}
 	switch {
 	case isCanceled && !member.hasFailed():
 		member.attempts = nil
@@ -167,7 +171,7 @@ func (s *Selector) HintReachable(device claim.DeviceID) {
 		s.getCandidate(device).isHinted = true
 		return
 	}
-	s.dialSamples = dialSamples{}
+	s.dialSamples, s.wideSearch.failures = dialSamples{}, 0
 	for _, member := range s.candidates {
 		if !member.isDialing {
 			member.attempts = nil

@@ -148,7 +148,7 @@ func (t *topology) maintainLinks() {
 func (t *topology) expediteDials(project claim.ProjectID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.selector.ExpediteProject(project) {
+	if t.selector.ExpediteProject(project, time.Now()) {
 		t.changed.Notify()
 	}
 }
