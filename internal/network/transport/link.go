@@ -128,6 +128,7 @@ func newLink(h *handshake) *Link {
 	// The kernel's round trip, where it is known, does not include the delays of a busy process.
 	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadTCPInfo().MinRoundTrip, h.roundTrip))))
 	l.clockOffset.Store(int64(h.clockOffset))
+	l.socket.DisableKeepAlive() // The link has its own pings.
 	if l.IsSlow() {
 		l.socket.PrepareForWAN()
 		l.socket.AdaptToLoss()

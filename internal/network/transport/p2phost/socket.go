@@ -122,6 +122,13 @@ func (s *Socket) LocalAddress() netip.AddrPort {
 // IsRelayed reports whether the socket is a relay circuit.
 func (s *Socket) IsRelayed() bool { return !s.RemoteAddress().IsValid() }
 
+// DisableKeepAlive ends TCP's own probes, which Go sends after 15 s of silence. It does nothing on a relay circuit.
+func (s *Socket) DisableKeepAlive() {
+	if conn, isTCP := s.Conn.(interface{ SetKeepAlive(bool) error }); isTCP {
+		_ = conn.SetKeepAlive(false) // A failure only costs packets.
+	}
+}
+
 // RoundTrip returns the time that yamux measured at the start, or 0 if it has no reply yet.
 func (s *Socket) RoundTrip() time.Duration { return s.session.RTT() }
 
