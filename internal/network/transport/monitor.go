@@ -39,8 +39,10 @@ func (t *Transport) waitForNetworkChange() (prefixes []netip.Prefix, hasChanged 
 		if timing.Sleep(t.ctx, interfacePollInterval) != nil {
 			return nil, false
 		}
+		// The listing can wait seconds for a lock of the kernel, while other programs change interfaces.
+		hasSlept := measureLateness(deadline) > wakeThreshold
 		prefixes, err := t.listInterfacePrefixes()
-		if err == nil && (!slices.Equal(prefixes, t.location.getState().prefixes) || measureLateness(deadline) > wakeThreshold) {
+		if err == nil && (hasSlept || !slices.Equal(prefixes, t.location.getState().prefixes)) {
 			return prefixes, true
 		}
 	}
