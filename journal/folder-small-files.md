@@ -60,3 +60,6 @@ The cost: a program that patches a file in place through several opens, 15 to 50
 
 The simulation's histories with a short queue use the batches and the deferred listings. Of 4,500 seeds one failed (816): on exFAT, a directory that was renamed during an install was published as a new one, with a copy of the installed file.
 Nothing was lost, and that install used no batch. The build before passed 3,000 seeds with that one, but the shorter delay changes each history's timing, and a race of an install and a move is among the simulation's open bugs.
+
+The cause was that a directory without an inode number is recognized by more than half of its recorded files. The installed file matched neither its record, which described the replaced version, nor, after rounding, its exact mtime.
+So one of two files matched. A record in doubt now also matches the version that was being installed. Seeds 1 to 3,500, and 1 to 2,500 with the short queue, pass.

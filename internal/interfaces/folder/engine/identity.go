@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -262,11 +263,18 @@ func (e *Engine) mayBeUnmoved(node *plan.Node, opened localfs.Directory) bool {
 	return 2*len(present) > len(sample) || slices.ContainsFunc(present, func(child *state.Record) bool { return !child.StatSignature.IsDirectory() })
 }
 
-// selectPresent returns the records whose names opened has, with the same kind and, for a file, size and mtime.
+// selectPresent returns the records whose names opened has, with the same kind and, for a file, size and mtime. Those
+// can also be the ones of an install whose outcome is unknown, because the directory was moved meanwhile.
 func selectPresent(records []*state.Record, opened localfs.Directory) (present []*state.Record) {
 	for _, child := range records {
 		info, err := opened.Stat(child.LocalName)
-		if err == nil && info.Kind == child.StatSignature.Kind && (info.IsDirectory() || (info.Size == child.StatSignature.Size && info.ModTime == child.StatSignature.ModTime)) {
+		if err != nil || info.Kind != child.StatSignature.Kind {
+			continue
+		}
+		isRecorded := info.IsDirectory() || (info.Size == child.StatSignature.Size && info.ModTime == child.StatSignature.ModTime)
+		intended := cmp.Or(child.Intended, &child.Version).Content
+		isInstalled := child.Doubt == state.DoubtContent && info.Size == intended.Root.Size && plan.HasModTime(info.StatSignature, intended.ModTime)
+		if isRecorded || isInstalled {
 			present = append(present, child)
 		}
 	}

@@ -250,8 +250,13 @@ func TestHistoriesOfOpenBugs(t *testing.T) {
 	for _, seed := range []uint64{editBesideAMoveSeed, installBesideAMoveSeed, lostSwapSeed, overwriteAfterACrashSeed, restoredUnsentFileSeed} {
 		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
 	}
-	const installBesideARenameOnExFATSeed = 816
-	testutil.ExpectFailure(t, r.runHistory(generateHistoryWithBacklog(installBesideARenameOnExFATSeed)).violation)
+}
+
+// In this history, a directory on exFAT is renamed right after the install of one of its two recorded files.
+func TestDirectoryIsRecognizedByAnInstallInDoubt(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(generateHistoryWithBacklog(816)).violation)
 }
 
 // In these histories, two changes of one round repeat the same side of a conflict.
