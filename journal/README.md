@@ -111,6 +111,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Sending on household links](link-controller.md)
 - [Pacing by the capacity, and pauses for edits](link-capacity.md)
 - [Wrong rates, heavy loss and storms of dials](link-measurements.md)
+- [Packets and links that no edit needs](link-overhead.md)
 - [Rates, households, NAT entries and faster paths](profiles-and-paths.md)
 
 ## User interfaces
