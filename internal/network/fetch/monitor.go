@@ -176,27 +176,24 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 	}
 }
 
-// gainsFromMove reports whether a holder that has no more urgent work would finish in half the time. The usual cause of a
-// slow reply is this household's downlink, so it moves only if no other source is sending, or if it lags while that has room.
+// gainsFromMove reports whether a holder that has no more urgent work would finish in half the time. A move loses what has
+// arrived, so the reply must already have taken that long. No source is faster behind a full downlink.
 func (c *call) gainsFromMove(requested *unit, h *holder) bool {
-	other, current := h.source, c.request.priority
+	q, other, current := c.source.downloader, h.source, c.request.priority
 	elapsed, minGain, progress := time.Since(c.sendTime), minMoveGain*c.getStallTimeout(), c.measureProgress()
+	if other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit {
+		return elapsed > minGain
+	}
 	hasWork := other.countRequestedBytes(current) > 0 || (len(other.queue) > 0 && other.queue[0].rank.compare(h.download.getRank()) <= 0)
-	switch {
-	case elapsed <= minGain:
-		return false
-	case other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit:
-		return true
-	case hasWork || other.isBusy(current) || h.getTier(requested) > tierOutside:
+	if hasWork || other.isBusy(current) || h.getTier(requested) > tierOutside || (other.link.IsSlow() && other.link.IsDownlinkFull()) {
 		return false
 	}
-	isAlone := true
-	for busy := range c.source.downloader.busySources {
-		isAlone = isAlone && (busy == c.source || busy.countRequestedBytes(current) == 0)
+	duration := other.estimateDuration(current, c.size)
+	if other.link.IsSlow() {
+		duration = max(duration, time.Duration(c.size)*time.Second/time.Duration(q.getDownloadRate(q.Self)))
 	}
 	remaining := time.Duration(float64(elapsed) * min((1-progress)/progress, 100))
-	mayMove := (isAlone && (requested.moveCount == 0 || other.isMeasured())) || (c.source.isLagging && !c.source.link.IsDownlinkFull())
-	return mayMove && 2*other.estimateDuration(current, c.size)+minGain < remaining
+	return min(elapsed, remaining) > 2*duration+minGain
 }
 
 func (c *call) moveUnitsLocked() {
