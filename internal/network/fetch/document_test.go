@@ -117,3 +117,22 @@ func TestReadersOfADocumentDoNotDelayItsPush(t *testing.T) {
 		requireAtMost(t, "bytes from the author", size*11/10, home.SentBytes())
 	})
 }
+
+func TestFollowerReadsAPushedDocumentFromTheKeeperOnItsLAN(t *testing.T) {
+	const size = 3_000_000
+	simtest.RunWithChunkSize(t, 4, tree.DefaultMeanChunkSize, func(t *testing.T, mesh *simtest.Mesh) {
+		author, keeper, follower := mesh.Nodes[0], mesh.Nodes[2], mesh.Nodes[3]
+		mesh.CreateHousehold(fiberRate, author)
+		mesh.CreateHousehold(fiberRate, mesh.Nodes[1])
+		home := mesh.CreateHousehold(homeRate, keeper, follower)
+		project := mesh.CreateProject("film", mesh.Nodes[:3]...)
+		follower.Subscribe("film", catalog.ModeFollow)
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		activateProject(mesh, project, author)
+		root := author.PutFile(project, "document", testutil.GenerateBytes(1, size)).Content.Root
+		mesh.Advance(400 * time.Millisecond)
+		testutil.RequireNoError(t, follower.Engine.FetchTree(t.Context(), project, root))
+		mesh.WaitUntilSynced(project, author, keeper)
+		requireAtMost(t, "bytes into the household", size*11/10, home.ReceivedBytes())
+	})
+}

@@ -10,7 +10,7 @@ import (
 // it only from the LAN. The watches that they send each other say who may be the fetcher.
 const (
 	// The fetcher may be asleep or stuck. It is bypassed once it has delivered no content for these timeouts.
-	editLANTimeout, bulkLANTimeout = 1500 * time.Millisecond, 15 * time.Second
+	editLANTimeout, readLANTimeout, bulkLANTimeout = 1500 * time.Millisecond, 5 * time.Second, 15 * time.Second
 	// Other content extends the wait to maxLANWaitFactor timeouts. The downlink is probably full then, and a second
 	// request would add to its load. Bulk content extends the wait for more of it without a bound.
 	maxLANWaitFactor = 8
@@ -21,7 +21,9 @@ func (d *download) getLANWait(fetcher Link) time.Duration {
 	timeout, age := editLANTimeout, time.Since(d.startTime)
 	bulkSilence := time.Since(fetcher.LastReceived(transport.ClassBulk))
 	silence := min(age, bulkSilence, time.Since(fetcher.LastReceived(transport.ClassEdit)))
-	if d.getPriority() != priorityEdit {
+	if current := d.getPriority(); current == priorityRead {
+		return readLANTimeout - age
+	} else if current != priorityEdit {
 		timeout, age = bulkLANTimeout, min(age, bulkSilence)
 	}
 	return min(timeout-silence, maxLANWaitFactor*timeout-age)
@@ -38,16 +40,17 @@ func (d *download) mayFetchForLAN() bool {
 }
 
 // defersToLANLocked reports whether the source is outside this LAN, and the tree is left to another device in it.
+// A read leaves only a large edit to it.
 func (h *holder) defersToLANLocked() bool {
 	d := h.download
 	current := d.getPriority()
-	if !h.source.link.IsSlow() || current == priorityRead {
+	if !h.source.link.IsSlow() || (current == priorityRead && d.key.root.Size <= maxWholeTreeSize) {
 		return false
 	}
 	for _, candidate := range d.downloader.server.listLANFetchers(d.key) {
 		// The more urgent download has precedence, and then the lower id among the devices that may be the fetcher.
 		winsTie := candidate.link.Remote().Compare(d.downloader.Self) < 0 || !d.mayFetchForLAN()
-		hasPrecedence := candidate.priority < current || (candidate.priority == current && winsTie)
+		hasPrecedence := candidate.priority < current || (candidate.priority == current && current != priorityRead && winsTie)
 		if wait := d.getLANWait(candidate.link); wait > 0 && hasPrecedence {
 			d.setTimerLocked(wait)
 			return true
@@ -84,6 +87,9 @@ func (q *Downloader) handleLANWatchChanges(link Link, keys ...treeKey) {
 	defer q.unlock()
 	for _, key := range keys {
 		if d := q.downloads[key]; d != nil {
+			if d.isAwaitingPush && key.root.Size > maxWholeTreeSize {
+				d.startWatchesLocked() // They tell a reader on this LAN that the tree is on its way.
+			}
 			d.refreshLocked()
 		}
 	}
