@@ -314,7 +314,7 @@ func (c *call) completeUnitLocked(completed *unit) {
 	if len(d.units) == 0 {
 		d.requestPlanLocked()
 	} else { // The last part is announced by the offer of the complete tree.
-		d.downloader.server.announce(d.key, offer{kind: offerParts, partIndexes: []int{completed.partIndex}})
+		d.downloader.server.announce(d.key, offer{kind: offerParts, partIndexes: []int{completed.partIndex}}, c.source.link.IsLAN())
 	}
 }
 

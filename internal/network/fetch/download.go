@@ -397,7 +397,7 @@ func (d *download) finishLocked(err error) {
 	d.dropUnitsLocked()
 	if err == nil && !d.isNodeOnly {
 		// A device on this LAN must get the offer before the end of the watch, or it would fetch from outside.
-		q.server.announce(d.key, offer{kind: offerComplete})
+		q.server.announce(d.key, offer{kind: offerComplete}, false)
 	}
 	for _, h := range slices.Clone(d.holders) {
 		h.removeLocked()

@@ -134,7 +134,7 @@ func (f *Fetcher) OfferTree(project claim.ProjectID, root tree.Root) {
 
 func (f *Fetcher) offerTree(key treeKey) {
 	if !f.recheckTree(key) && f.server.isWatched(key) && f.blobs.isComplete(key) {
-		f.server.announce(key, offer{kind: offerComplete})
+		f.server.announce(key, offer{kind: offerComplete}, false)
 	}
 }
 

@@ -172,3 +172,26 @@ func TestSlowAuthorSendsFewPartsAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOneDeviceOfASlowHouseholdOffersItsParts(t *testing.T) {
+	const typeOffer, partCount = 0x16, 32
+	simtest.Run(t, 4, func(t *testing.T, mesh *simtest.Mesh) {
+		author, outsider, keepers := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2:]
+		var offerCounts [2]atomic.Int64
+		for index, keeper := range keepers {
+			mesh.SetConditions(keeper, outsider, simtest.Conditions{Delay: simtest.DefaultDelay, Filter: func(message []byte) []byte {
+				if message[0] == typeOffer {
+					offerCounts[index].Add(1)
+				}
+				return message
+			}})
+		}
+		mesh.CreateHousehold(homeRate, author)
+		mesh.CreateHousehold(homeRate, outsider)
+		mesh.CreateHousehold(homeRate, keepers...)
+		project := mesh.CreateProject("film")
+		author.PutFile(project, "clip", testutil.GenerateBytes(1, partCount*512<<10))
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		requireAtMost(t, "offers of the second device", partCount/2, min(offerCounts[0].Load(), offerCounts[1].Load()))
+	})
+}

@@ -283,7 +283,7 @@ func (d *download) applyPlanLocked(p *plan, likelyHolder claim.DeviceID) {
 func (d *download) adoptPlanLocked(p *plan, likelyHolder claim.DeviceID) {
 	if itemCount := 1 + len(p.storedParts); p.hasRootBlob && itemCount > d.announcedCount {
 		d.announcedCount = itemCount
-		d.downloader.server.announce(d.key, offer{kind: offerParts, partIndexes: p.storedParts})
+		d.downloader.server.announce(d.key, offer{kind: offerParts, partIndexes: p.storedParts}, false)
 	}
 	if len(p.subtrees) > 0 {
 		d.delegateLocked(p.subtrees)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
@@ -118,15 +119,28 @@ func (w *watcher) sendOfferLocked(sent offer) {
 	}
 }
 
-// announce sends an offer to all watchers of a tree.
-func (s *server) announce(key treeKey, sent offer) {
+// announce sends an offer to all watchers of a tree. isFromLAN is set for a part that came over the LAN.
+func (s *server) announce(key treeKey, sent offer, isFromLAN bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if watched := s.trees[key]; watched != nil {
 		for _, other := range watched.watchers {
-			other.sendOfferLocked(sent)
+			if !isFromLAN || !other.isLeftToLANFetcherLocked() {
+				other.sendOfferLocked(sent)
+			}
 		}
 	}
+}
+
+// isLeftToLANFetcherLocked reports whether only the device that brought a part into the household offers it to the watcher.
+// Among equal links, each further one would attract as many requests as a whole household.
+func (w *watcher) isLeftToLANFetcherLocked() bool {
+	s := w.client.server
+	if w.author == (claim.DeviceID{}) || w.priority.isUrgent() {
+		return false
+	}
+	ownRate := s.getUploadRate(s.Self)
+	return ownRate < fasterRatio*s.getUploadRate(w.author) && s.getUploadRate(w.client.link.Remote()) < fasterRatio*ownRate
 }
 
 func (s *server) isWatched(key treeKey) bool {
