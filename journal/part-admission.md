@@ -111,9 +111,49 @@ Keeping the partial chunks of canceled replies was not built, since few remain.
 - With documents among 60 peers, followers and hosts pulled a document from its slow author while that was pushing it, and pushes that need 1.1 s took up to 7 s. The author now withholds it for twice its upload time.
   It says so in an offer, since silence would start a search for holders.
 
+## Documents at full size
+
+One run of 600 peers with a document of 1 to 3 MB every 2 s, for 90 s and before the changes above, gave a p99 of 13 s beyond the upload, and 6.0 s for 34 reads. Its debug logs show four causes.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A replaced version | 22 of 702 samples are one version that was replaced 0.66 s later, and so was pulled as bulk data in 3 to 21 s. The report counts it in full. | None. As an edit it would delay the version that replaced it. |
+| A downlink full of edits | Nearly all of the 30 pushes that took over 4.5 s had 0.5 to 1.3 MB/s of small edits beside them, and usually a second document. Most of those links of 2.5 MB/s carried 1.7 to 2.5, and footage was at most a third of it. | None here. Two documents of 2.3 MB need 3.3 s beside 1 MB/s of edits, so the goal of 2 s beyond the upload is about that link's limit. |
+| Moves | A third of the reads restarted at another source after 0.5 to 1 s, some twice. Seven pulls behind full downlinks restarted after 4.3 s. | No move behind a full downlink, and none before the reply has taken twice what the other source needs. |
+| A second copy | The two slowest reads were in a household whose keeper was receiving the same document. | The read waits up to 5 s for that keeper. In simulated time 3.0 MB enter the household instead of 7.5. |
+
+The test for a lone source had counted only this device's requests, not pushes or the household's other devices, and the estimate for the other source had ignored this device's downlink.
+The new rule replaces that test. The simulated crew's footage takes 1.30 to 1.62 times its limit with it, and took 1.40 to 1.63 (six runs each).
+
+**Wrong guess: hosts' copies compete with footage on slow downlinks.** In 29 such households they were 0 to 8 MB of about 150, with one exception of 24, so a household's devices still do not coordinate priorities.
+
+## A household with three keepers
+
+It forwarded 1.37 copies (T33). Each of its devices has its own neighbors, so three times as many keepers ask that uplink. Slots for each household would not help, since it is full either way.
+
+| Who offers a part that came over the LAN | Simulated crew: footage over its limit, six runs | `lan-inbound --scale 0.5`: copies out |
+| --- | --- | --- |
+| Every device | 1.30-1.62 | 2.28, 1.76; 1.30, 1.75 |
+| Only the device that fetched it, unless the household is far faster than the author | **1.89-2.47** | 1.78, 0.94 |
+| The same, but every device to a far faster watcher (chosen) | 1.33-1.55 | 1.31, 1.16 |
+
+The second row probably failed because a fast keeper watches one device of each household, and then waited for a part that only the other had offered.
+The real runs went side by side in pairs, with equal times. The machine's host withheld about 40% of the CPU time, and they took 76 to 122 s where the link needs 27, so they show a direction at most.
+
+## The package's size
+
+It has about 6,350 lines without the push tree, where the aim was 5,700 with it. The tool for duplicates finds no repeated logic in it. I switched off the three smallest rules that slots by clip might have made needless:
+
+| Without | Lines | A small clip behind two large ones, over its own upload time; four simulated runs |
+| --- | --- | --- |
+| Nothing | | 1.58-1.96 |
+| The slot that waits for a first hop's next request | 10 | 2.45-2.81 |
+| A fast first hop's second request | 8 | 2.14-2.81 |
+| The lead of a fast client | 3 | 1.88-2.14 |
+
+So they stay. The other mechanisms have a measured gain here or in [the scheduler's entry](transfer-scheduler.md), and many answer faults that only real links show. About 680 lines encode and verify deltas and bodies, and moving them would simplify nothing.
+
 ## What is next
 
-- A household with three keepers forwards 1.37 copies. Its uplink is simply full for the whole transfer, so slots for each household would not lower that.
-- Receivers do not coordinate priorities within a household, so a host's copies share the downlink equally with a keeper's footage. The last households at full size had full downlinks with under 2% of duplicates.
-- The search budget was tested only in simulated time, which has no processor limit.
-- The package has about 6,300 lines without the push tree, where the aim was 5,700 with it. Each mechanism that I examined has a measured gain in this entry or in [the scheduler's](transfer-scheduler.md), except a ranking by request counts, which is deleted.
+- The two limits on searches in `retry.go`, for many authors and for late edits, could become one. Both were tested only in simulated time, which has no processor limit.
+- A read still fetches a clip beside a keeper on its LAN.
