@@ -101,7 +101,7 @@ func (s *snapshot) listHoldings(project claim.ProjectID, row treeRow) []placemen
 // describeTree returns a row as the input of placement. An index error costs only the preference for related hosts.
 func (s *snapshot) describeTree(key treeKey, row treeRow) placement.Tree {
 	described := placement.Tree{Permanode: row.permanode, Size: row.root.Size, Holdings: s.listHoldings(key.project, row)}
-	if described.HasLostCopy = len(described.Holdings) < len(row.holdings); !row.hasRelated {
+	if !row.hasRelated {
 		return described
 	}
 	permanode := row.permanode

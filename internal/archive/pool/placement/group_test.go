@@ -154,8 +154,7 @@ func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
 	}
 }
 
-func TestNewSmallTreesOfAGroupShareItsFirstFastHosts(t *testing.T) {
-	const lostHost = 99
+func TestSmallTreesOfAGroupShareItsFirstFastHosts(t *testing.T) {
 	view := newTestView(3, "abcdefghijkl", 1<<30)
 	view.SmallTreeKey = 1
 	for _, role := range view.Roles[:8] {
@@ -172,8 +171,20 @@ func TestNewSmallTreesOfAGroupShareItsFirstFastHosts(t *testing.T) {
 	testutil.RequireEqual(t, 3, len(first))
 	testutil.RequireEqual(t, true, first[0] >= 8)
 	testutil.RequireEqual(t, first[1:], listTakers(maxSmallSize, Holding{first[0], Held}))
-
-	// Larger trees and repairs spread over the group.
 	testutil.RequireEqual(t, len(view.Roles), len(listTakers(maxSmallSize+1)))
-	testutil.RequireEqual(t, len(view.Roles), len(listTakers(maxSmallSize, Holding{lostHost, Held})))
+}
+
+// A host that has lost its index never gets the log of a revoked one again.
+func TestTakersDoNotDependOnTheEntriesOfARevokedHost(t *testing.T) {
+	const revokedHost = 99
+	view := newTestView(3, "abcdefghijkl", 1<<30)
+	for _, role := range view.Roles[:8] {
+		role.CapacityBytes = 1 << 40 // It is not open.
+	}
+	for _, view.SmallTreeKey = range []uint64{0, 1} {
+		for permanode := range uint64(200) {
+			tree := Tree{Permanode: permanode, Size: maxSmallSize + int64(permanode%2)}.WithState(0, Held).WithState(1, Held)
+			testutil.RequireEqual(t, view.Assess(tree).Takers, view.Assess(tree.WithState(revokedHost, Held)).Takers)
+		}
+	}
 }

@@ -71,8 +71,6 @@ type Tree struct {
 	Permanode uint64
 	Size      int64
 	Holdings  []Holding
-	// HasLostCopy is set if Holdings omits a copy of a former or wiped host.
-	HasLostCopy bool
 	// ListRelatedHosts returns the holders of the permanode's other trees. It may be nil, and is called only if needed.
 	ListRelatedHosts func() []HostKey
 }
@@ -102,7 +100,7 @@ type View struct {
 	// HostCount, DiskCount and MemberCount count the staying hosts. MemberCount does not exceed DiskCount.
 	HostCount, DiskCount, MemberCount int
 	SharedDisks                       SharedDisks
-	// SmallTreeKey, unless 0, ranks the hosts for all new small trees, in place of each permanode. Only the first few hosts of
+	// SmallTreeKey, unless 0, ranks the hosts for all small trees, in place of each permanode. Only the first few hosts of
 	// a group then link to the keepers, fetch edits and sign records for them.
 	SmallTreeKey uint64
 	indexes      map[HostKey]int
@@ -249,9 +247,10 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 	passesOver := a.DeclinedCount < 2*v.CopyCount
 	isShort := a.CountCopies() < v.CopyCount
 	key, measureDistance, avoidsSlow := t.Permanode, computeDistance, false
-	if v.isRepair(t) {
-		measureDistance = computeBaseDistance // The few open hosts would limit its speed.
-	} else if v.SmallTreeKey != 0 && t.Size <= maxSmallSize {
+	// The ranking depends only on what all hosts learn, or each could leave a copy to another. That excludes the entries of a revoked host.
+	if isLastCopy := a.HeldCount >= max(1, v.CopyCount-1); t.Size > maxSmallSize && isLastCopy {
+		measureDistance = computeBaseDistance // It may be a repair, whose speed the few open hosts would limit.
+	} else if t.Size <= maxSmallSize && v.SmallTreeKey != 0 {
 		key, avoidsSlow = v.SmallTreeKey, true // The edits of a project can fill a slow link.
 	}
 	var candidates []candidate
@@ -281,14 +280,6 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 		a.addHost(candidates[best].Host)
 		candidates = slices.Delete(candidates, best, best+1)
 	}
-}
-
-// isRepair reports whether a copy of a tree has stopped counting.
-func (v *View) isRepair(t Tree) bool {
-	return t.HasLostCopy || slices.ContainsFunc(t.Holdings, func(holding Holding) bool {
-		role, isHost := v.FindRole(holding.Host)
-		return holding.State.HasBytes() && (!isHost || !role.IsStaying())
-	})
 }
 
 // computeTier lets a nearly full host count as a slow one, so that its room lasts for repairs and edits. A host whose link

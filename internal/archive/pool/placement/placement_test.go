@@ -154,21 +154,23 @@ func TestReservationOfAFurtherMemberIsNotRedundant(t *testing.T) {
 }
 
 func TestNewTreesPreferOpenHostsButRepairsDoNot(t *testing.T) {
-	view := newTestView(1, "abcdefgh", 100)
+	const size, holder = maxSmallSize + 1, 8
+	view := newTestView(2, "abcdefghi", size)
 	for index, role := range view.Roles {
-		if role.CapacityBytes = 1000; index == 0 {
-			role.RoomBytes = 1000
+		if role.CapacityBytes = 10 * size; index == 0 {
+			role.RoomBytes = 10 * size
 		}
 	}
-	countOpenTakers := func(hasLostCopy bool) (count int) {
+	view.Roles[holder].IsPaused = true
+	countOpenTakers := func(holdings ...Holding) (count int) {
 		for permanode := range uint64(1000) {
-			if view.Assess(Tree{Permanode: permanode, Size: 1, HasLostCopy: hasLostCopy}).Takers[0] == 0 {
+			if view.Assess(Tree{Permanode: permanode, Size: size, Holdings: holdings}).Takers[0] == 0 {
 				count++
 			}
 		}
 		return count
 	}
-	if newCount, repairCount := countOpenTakers(false), countOpenTakers(true); newCount < 650 || repairCount > 160 {
+	if newCount, repairCount := countOpenTakers(), countOpenTakers(Holding{holder, Held}); newCount < 650 || repairCount > 160 {
 		t.Errorf("expected the open host to take 16/23 of 1000 new trees and 1/8 of the repairs, actual %d and %d", newCount, repairCount)
 	}
 }

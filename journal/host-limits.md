@@ -1,0 +1,81 @@
+# What limits a host: links, repairs and slow disks
+
+All runs here are single ones on a 32-core machine that had a load average of 150 to 700 from other work. "Reserved cores" had nothing else to run.
+
+## Links and CPU time (T42)
+
+At full size the median host of `households` used 11.7% of a core and had 47 links. [The earlier entry](host-costs.md) shows that a keeper that hosts nothing already misses the goals.
+I counted again by message and by the cause of each link, with 150 peers on ten reserved cores.
+
+| For each host | In a second |
+| --- | --- |
+| Data blocks; their acknowledgments; probes | 75; 60; 15 |
+| Live claims of the projects that it keeps; control acknowledgments | 23; 51 |
+| Announcements, requests and replies for the projects that it only hosts | 13 |
+| Notifications of holding records | 7.6 |
+| Address records; questions to relays about devices that are off | 4.7; 2.8 |
+
+So the pool sends 8% of the messages. In the profile, the sockets and the scheduler took 36%, the planner 8% and notifications 6%. No cause explains more than five links:
+the groups' chords and keepers, the other keepers of a clip, parents, children, and links that wait 10 s for their close. Most of them shorten the path of an edit or a clip.
+
+| Change | Result |
+| --- | --- |
+| A host prefers a keeper to which it has a link, and then a server. Links to holders carry no claims. | In `households`, the mean host had 45.6 links, from 52.1, but other peers also fell, from 23.3 to 20.5. In `shoot-week-hosts` with 300 peers, links that a host selects only for hosting fell from 7.6 to 4.0. CPU time did not change. |
+| Groups of 12, not 14 | A seventh fewer claims and records by construction. Not measured. |
+| Claims pushed around the ring | Not built. Hosts also get each batch from their keepers, so 2.3 copies of 330 bytes would replace five announcements of 50 and one copy. That saves 3% of the packets and costs bytes. |
+| Records on a chain, without the ring's last link | Not built. It saves about a fifth of the routine notifications, and doubles their longest path. |
+| No link to the author for a stalled copy | Not built. Those are 0.4 links, and the alternative is a decline and a search. |
+
+With 300 peers on ten reserved cores, a host of `shoot-week-hosts` used 4.5% of a core and another peer 1.2%. The p99 of small edits was 227 ms before these changes and 200 ms after the first,
+against 151 ms for `shoot-week`. A fifth of the peers at four times the cost add 55% of CPU time, which saturates one machine at 1,000 peers.
+
+## The size of a group (T44)
+
+A host's share is the sum of the gaps between the ids before it. In 1,000 simulated pools of 60 hosts and 200 projects:
+
+| Hosts in a group | The largest share: median; 90% | Pools in which it exceeds a third |
+| --- | --- | --- |
+| 14 | 35%; 41% | 70% |
+| 12 (chosen) | 32%; 37% | 32% |
+| 10 | 28%; 33% | 10% |
+
+A lost host's copies come from the rest of its groups, so 10 would make a repair 44% longer than 14, and 12 makes it 18% longer. Those two figures are arithmetic.
+Starting a group at a rank instead of an id would even the shares. But each join would then shift a third of all groups, and hosts stay in a group while they have copies.
+
+## The split of a repair (T25)
+
+[The profile](repair-time.md) had shown that the busiest holder sends up to 1.8 times its optimal load. Each host has all open rows of its groups, so its scan now adds up the missing bytes
+by set of holders, and balances them. The fetcher leaves each part to its sender. The figures are ratios to the limit, which differs in each run.
+
+REPAIRTABLE
+
+Equal uplinks of 20 Mbit/s announced 2, 4 and once 32 MiB/s, so weighting by those rates gave one holder 63 MB and another 11 MB. The split now takes all uplinks for equal, and a holder
+that is far faster may exceed its share. A wrong rate then leads back to the old behavior. What remains is the order: the largest files start after 2 to 7 s, because small ones go first.
+
+## A cold index on a hard disk
+
+One of three hosts had 200,000 files on a loop device with 60 reads and 60 writes a second, and 100 MB/s. It was killed, lost its page cache, started, and took 20,000 new files.
+Slow reads were logged with their stacks. They came from seven lookups in four packages, about equally, so no single index change would remove them.
+
+| | Reads of 8 KiB | With prefetching |
+| --- | --- | --- |
+| The cache is dropped once | 53 s; 2,697 reads | 14 s; 519 reads |
+| It is dropped four times a second | 4 files a second | 29 files a second |
+
+A read that takes 3 ms now prefetches its 1 MiB, the first time and then each eighth time. A mode that prefetches before each read was rejected on paper: on an SSD with a large index,
+one late read would start it, and its own traffic would keep it on. Only Linux has the call.
+
+## The bytes of a restart (T43)
+
+After SIGKILL, another host received 107 kB. The index had lost its memtable, and with it the last 6,000 entries of the log, however long the host had been idle.
+A host now flushes the index 1 s after a burst of 1,024 entries. A crash during a backlog still repeats one memtable, whatever the size of the pool.
+
+SCALE
+
+## Figures of 0.2.0 that were not repeated
+
+- Tuned Garage repaired 8 hosts in 44 to 47 s, a ratio of 2.47 to 2.75. It ran alternately on the same VM, with equal limits, 1 MiB blocks, eight resync workers and tranquility 0,
+  and got `layout skip-dead-nodes` and a `repair blocks` every 3 s from a script outside this repository.
+- Twelve one-core VMs each lent 4.6 GB to an evicted project of 11 GB. Four were destroyed, 130 s apart, while the writer saved two files a second. Each had about 3 GB, which took 6 to 15 s
+  to replace after a revocation, and 35 to 46 s with `repair_after = "30s"` and no command. A new follower read all 5,141 and 5,411 files exactly.
+- Ten hosts with a million files idled at 342 to 347 MiB, and 0.12% and 0.28% of a core.
