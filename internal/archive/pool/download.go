@@ -132,7 +132,9 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 			return state.HasBytes() || (state == placement.Reserved && row.root.Size > smallTreeSize)
 		})...)
 		if d.requestTime.IsZero() {
-			if err := p.submitDownload(ctx, d, holdings); err != nil {
+			known := append(p.hosts.listDevices(holdings, placement.State.HasBytes), t.sources[key].devices...)
+			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
+			if err := p.submitDownload(ctx, d, slices.Concat(d.keepers, known)); err != nil {
 				return err
 			}
 		}
@@ -144,27 +146,17 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 	return nil
 }
 
-func (p *planner) submitDownload(ctx context.Context, d *download, holdings []placement.Holding) error {
+func (p *planner) submitDownload(ctx context.Context, d *download, holders []claim.DeviceID) error {
 	if isErased, err := p.isErased(d.candidate); isErased || err != nil {
 		p.endDownload(d, placement.None)
 		return err
-	}
-	known := append(p.hosts.listDevices(holdings, placement.State.HasBytes), p.taking.sources[d.key].devices...)
-	rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
-	var senders []claim.DeviceID
-	for _, host := range p.scan.split.ListSenders(p.hosts.listSources(holdings), d.key.id[len(d.key.id)-1]) {
-		senders = append(senders, p.hosts.hosts[host].state.ID)
-	}
-	holders := slices.Concat(d.keepers, senders[:min(len(senders), 1)], known)
-	if d.version.Root.Size <= smallTreeSize {
-		senders = nil // The first of holders gets the only request.
 	}
 	// The fetcher's queue may be full, and the planner must not wait for it.
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()
 	request := fetch.Request{
-		Project: d.key.project, Version: d.version.Version, Class: fetch.ClassHostCopy, IsCurrent: !d.isOld,
-		Holders: holders, Senders: senders, OnChange: p.ledger.changed.Notify,
+		Project: d.key.project, Version: d.version.Version, Class: fetch.ClassHostCopy, IsCurrent: !d.isOld, Holders: holders,
+		OnChange: p.ledger.changed.Notify,
 	}
 	if p.options.Engine.SubmitDownload(ctx, request) == nil {
 		d.requestCount, d.requestTime = d.requestCount+1, time.Now()

@@ -40,8 +40,6 @@ type scanState struct {
 	// that were added after it.
 	isDemandStale, hasAddedDemand bool
 	demand                        placement.Demand[claim.ProjectID]
-	// split says which holders send the copies that the last scan found missing.
-	split placement.Split
 	// largestOpenSize is that of the trees for which some host has something to do, or would if it had room.
 	largestOpenSize int64
 	// needsRetry is set if this host has declined a tree that it should take.
@@ -95,7 +93,6 @@ type examination struct {
 	// The remaining fields are filled only by a scan.
 	isScan         bool
 	releasingBytes int64
-	uploads        placement.Uploads
 }
 
 // examineTrees examines the changed trees, or all open ones if that is due.
@@ -178,7 +175,6 @@ func (x *examination) scanOpenTrees(ctx context.Context) error {
 		}
 		err := x.ledger.scanOpenTrees(treeKey{project: plan.id}, func(key treeKey, row treeRow) error {
 			item := x.examineRow(key, row)
-			x.uploads.AddCopies(x.hosts.listSources(item.Holdings), item.Size*int64(len(item.Takers)+item.ReservedCount))
 			return cmp.Or(ctx.Err(), x.addDemand(item), x.addTree(item))
 		})
 		if err != nil {
@@ -190,7 +186,6 @@ func (x *examination) scanOpenTrees(ctx context.Context) error {
 		scan.retryCount = 0
 	}
 	x.ledger.markAwaited(x.awaited, true)
-	scan.split = x.uploads.ComputeSplit()
 	var err error
 	excessBytes -= x.releasingBytes
 	if x.handoff.held = nil; excessBytes > 0 || len(x.handoff.stuck) > 0 || x.handoff.isActive() {

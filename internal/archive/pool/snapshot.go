@@ -124,16 +124,6 @@ func (s *snapshot) describeTree(key treeKey, row treeRow) placement.Tree {
 	return described
 }
 
-// listSources returns the reachable hosts that have a complete copy.
-func (s *snapshot) listSources(holdings []placement.Holding) (sources []placement.HostKey) {
-	for _, holding := range holdings {
-		if holding.State.HasBytes() && !s.hosts[holding.Host].IsUnreachable {
-			sources = append(sources, holding.Host)
-		}
-	}
-	return sources
-}
-
 // listDevices returns the reachable hosts whose state accept selects.
 func (s *snapshot) listDevices(holdings []placement.Holding, accept func(placement.State) bool) (devices []claim.DeviceID) {
 	for _, holding := range holdings {

@@ -102,7 +102,7 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 		}
 	}
 	for _, pending := range d.units {
-		if pending.call != nil || pending.blocker != nil || !h.canSupply(pending) || h.leavesToSender(pending) {
+		if pending.call != nil || pending.blocker != nil || !h.canSupply(pending) {
 			continue
 		}
 		copyCount := d.countCopies(pending)
@@ -166,7 +166,7 @@ func (h *holder) getTier(pending *unit) sourceTier {
 func (h *holder) findBetterHolder(pending *unit) *holder {
 	ownTier := h.getTier(pending)
 	index := slices.IndexFunc(h.download.holders, func(other *holder) bool {
-		if other == h || !other.canSupply(pending) || other.leavesToSender(pending) {
+		if other == h || !other.canSupply(pending) {
 			return false
 		}
 		otherTier := other.getTier(pending)

@@ -28,8 +28,6 @@ type job struct {
 	author claim.DeviceID
 	// likelyHolders are asked for a small tree before any has offered it.
 	likelyHolders []claim.DeviceID
-	// senders is Request.Senders.
-	senders []claim.DeviceID
 	// base is a complete version of the same file, against which the tree is requested, or zero.
 	base tree.Root
 	// inlineDelta is the unverified delta that came with the claim from inlineSender, or nil.
@@ -149,9 +147,6 @@ func (q *Downloader) trackJobLocked(added job) *download {
 		}
 		d.precedesFootage = added.precedesFootage && d.isShort &&
 			d.project.historyBudget.addBytes(min(added.key.root.Size, maxEditSize), historyBurstSize, historyRate)
-		if len(added.senders) > 0 {
-			q.runLockedAfter(senderTimeout, d.refreshLocked)
-		}
 		d.getPool().trackedCount++
 		_, blockTimeout := q.pusher.GetProgress(added.key.toPushKey()) // A push may start before its claim arrives.
 		d.awaitPushLocked(max(added.pushWait.Delay, blockTimeout))

@@ -154,8 +154,6 @@ type Request struct {
 	IsCurrent bool
 	// Holders lists devices that probably have the tree, best first. It may be empty.
 	Holders []claim.DeviceID
-	// Senders, which may be empty, has some of Holders. They take turns with the parts, unless another one is far faster.
-	Senders []claim.DeviceID
 	// OnChange, if not nil, is called on a new goroutine when the download ends, lacks space or becomes unavailable.
 	// It replaces that of an earlier request for the tree.
 	OnChange func()
@@ -171,7 +169,6 @@ func (q *Downloader) Submit(ctx context.Context, request Request) error {
 		submitted = q.newBackgroundJob(request.Project, request.Version)
 	}
 	submitted.likelyHolders, submitted.onChange, submitted.onEnd = request.Holders, request.OnChange, request.OnEnd
-	submitted.senders = request.Senders
 	if request.Class == ClassHostCopy {
 		submitted.priority, submitted.precedesFootage = max(submitted.priority, priorityHostCopy), false
 	}
