@@ -34,6 +34,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Groups of hosts, and hosts off the path of edits](host-groups.md)
 - [A host that rescans nothing](incremental-hosts.md)
 - [Where a host's bytes, links and CPU time go](host-costs.md)
+- [What limits a host: links, repairs and slow disks](host-limits.md)
 - [Purging without a wrong free](purging.md)
 
 ## Claims and commands

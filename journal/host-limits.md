@@ -1,6 +1,7 @@
 # What limits a host: links, repairs and slow disks
 
-All runs here are single ones on a 32-core machine that had a load average of 150 to 700 from other work. "Reserved cores" had nothing else to run.
+All runs here are single ones on a 32-core VM that had a load average of 150 to 1,000 from other work. "Reserved cores" had nothing else to run,
+but in the later runs the VM's host took 20 to 65% of their time. So counts mean more here than times. No cluster was used: the main job had all of that budget.
 
 ## Links and CPU time (T42)
 
@@ -29,6 +30,33 @@ the groups' chords and keepers, the other keepers of a clip, parents, children, 
 With 300 peers on ten reserved cores, a host of `shoot-week-hosts` used 4.5% of a core and another peer 1.2%. The p99 of small edits was 227 ms before these changes and 200 ms after the first,
 against 151 ms for `shoot-week`. A fifth of the peers at four times the cost add 55% of CPU time, which saturates one machine at 1,000 peers.
 
+### Three hosts for a project's edits
+
+Every host of a group took some of its edits, so each linked to a keeper and signed records. In a pool with groups, trees of up to 512 KiB now rank the hosts by the project and not by the file,
+and avoid slow links. This is `households` with 150 peers for 60 s on eight reserved cores, one run each. The first lost more CPU time to the VM's host, and missed the deadline of one clip.
+
+| For the mean host | By file | By project |
+| --- | --- | --- |
+| Links between hosts and the keepers from which they fetch | 3.8 | 1.1 |
+| Links to holders; chords; members that link to a host | 1.9; 3.2; 2.0 | 1.6; 3.4; 2.2 |
+| Links of the push trees; of the rings | 9.3; 7.7 | 11.4; 7.8 |
+| Links that neither side selects | 7.1 | 14.1 |
+| All links, mean during the load; the report's median | 39; 36 | 45; 36 |
+| Holding records, bytes a second; claim announcements | 2,759; 1,222 | 1,962; 825 |
+| The pool's goroutines, of all peers' CPU time | 5.7% | 3.9% |
+| The median host's CPU time | 7.0% | 6.7% |
+| Control traffic of all hosts for an edit | 180 kB | 115 kB |
+
+Only the first row and those of the pool follow from the change. The rest is noise: the first run's control traffic had 90 kB of blocks whose messages had not ended, and the second's about 40.
+`pool-fill` gave 99.7% and moved nothing. The costs: one host repairs a project's small files, and three hosts that are off make all of them unavailable, where that was a 220th before.
+My first version kept a repair's own ranking, and so [widened a stall](bugs/bug-hosts-leave-a-repair-to-each-other.md).
+
+What stands in the way of T42:
+
+- **Links.** All causes of the pool together are now 8 of 39 to 45. The trees and the rings alone are 17 to 19, and most unselected links were dials to relays, which the transport has since cut.
+- **CPU time.** The median host also keeps projects and forwards for its household. A keeper that hosts nothing used 8.2% at full size, so free hosting would still miss 6%.
+- **Control traffic.** The measure counts all bytes but content. TLS adds 22 bytes to each 16 KiB of the hosts' 60 GB, which is 13 kB for each of 6,000 edits. One copy of a claim for each of 12 hosts is another 4 kB.
+
 ## The size of a group (T44)
 
 A host's share is the sum of the gaps between the ids before it. In 1,000 simulated pools of 60 hosts and 200 projects:
@@ -46,10 +74,17 @@ Starting a group at a rank instead of an id would even the shares. But each join
 
 [The profile](repair-time.md) had shown that the busiest holder sends up to 1.8 times its optimal load. Each host has all open rows of its groups, so its scan now adds up the missing bytes
 by set of holders, and balances them. The fetcher leaves each part to its sender. The figures are ratios to the limit, which differs in each run.
+Those of its development were lost in a restart of the machine. These are from `pool-repair-8`, with both builds at once on eight reserved cores, while the VM's host took 30 to 45% of all CPU time:
 
-REPAIRTABLE
+| | With the split | Without |
+| --- | --- | --- |
+| Ratio, two runs | 2.65; 2.29 | 1.98; 1.69 |
+| Bytes received for each lost one | 1.01; 1.01 | 1.01; 1.00 |
 
-Equal uplinks of 20 Mbit/s announced 2, 4 and once 32 MiB/s, so weighting by those rates gave one holder 63 MB and another 11 MB. The split now takes all uplinks for equal, and a holder
+Both are worse than the 1.23 to 1.60 of quieter machines. I assume that a fixed share suffers more when a holder stalls, but did not trace it. A further attempt did not get past its setup, and 40 hosts were not run.
+So T25 stays missed, and the split is not in the product: the commit "Split the uploads of a repair among the holders" has it, and the next one removes it.
+
+Equal uplinks of 20 Mbit/s announced 2, 4 and once 32 MiB/s, so weighting by those rates gave one holder 63 MB and another 11 MB. The split therefore takes all uplinks for equal, and a holder
 that is far faster may exceed its share. A wrong rate then leads back to the old behavior. What remains is the order: the largest files start after 2 to 7 s, because small ones go first.
 
 ## A cold index on a hard disk
@@ -70,7 +105,18 @@ one late read would start it, and its own traffic would keep it on. Only Linux h
 After SIGKILL, another host received 107 kB. The index had lost its memtable, and with it the last 6,000 entries of the log, however long the host had been idle.
 A host now flushes the index 1 s after a burst of 1,024 entries. A crash during a backlog still repeats one memtable, whatever the size of the pool.
 
-SCALE
+## Three million files (T43)
+
+`pool-backlog --scale 3` ran on the VM's shared disk. No host exceeded 455 MiB with 3 million claims and 2.4 million copies. The three holders had those copies after 30 minutes, or 1,300 files a second.
+That is no figure of the product: in the eight minutes on reserved cores, the VM's host took 19% of the time and the disk 12%, and the peers computed for 18%. Without stolen time, ten seconds on shared cores gave 2,700.
+I ended the run because the disk was filling up, so the restart and the purge are unmeasured at this size. The last figures are those of 2 million files on tmpfs, in [the earlier entry](host-costs.md#a-backlog).
+
+T44 was not run at 10 million files, which need 200 GB of disk. This machine had 25 GB, so the earlier run with 2 million stays the largest.
+
+## An upgrade
+
+20 hosts of 0.2.0 held 900 copies of 300 evicted files, and all 22 devices were upgraded in random order. Each host then had exactly the same files, and none had received content.
+With 17 hosts and the author killed, a new follower read all 118 files that the other three had, the slowest in 0.12 s. A first attempt on one disk showed [a loop of handoffs](bugs/bug-host-on-shared-disk-repeats-a-handoff.md).
 
 ## Figures of 0.2.0 that were not repeated
 

@@ -4,9 +4,16 @@ Model testers noted these while reading or running the code. A lead is not a con
 
 ## Failures without a diagnosis
 
-- On 985082e, with 20 peers and 15 s, `mixed` passed 256 of 258 new seeds, `folder-faults` 89 of 90 and `features` 20 of 20. In `mixed` 401147, peer 13 listed three unrelated files named `script.txt`, which was created once.
-  In `folder-faults` 402181, two folders ended with different bytes in `reels/3-22/15-9`. In `mixed` 401155, a listing of a folder failed on a `.pmesh-new-*` file that had just vanished, presumably a race in the runner.
-  None of these histories was examined. 402181 passed three more times on a later build, and so did 99 other seeds of `folder-faults`.
+- On 985082e, with 20 peers and 15 s, `mixed` passed 256 of 258 new seeds, `folder-faults` 89 of 90 and `features` 20 of 20. Seeds [401147](bugs/bug-known-restored-folder-splits-a-document.md) and [402181](bugs/bug-known-lost-version-stays-in-one-folder.md) are explained.
+  In `mixed` 401155, a listing of a folder failed on a `.pmesh-new-*` file that had just vanished, presumably a race in the runner.
+- These `mixed` runs had 20 peers, at a load average of 800 with half of the CPU time stolen:
+  - 640081: an acknowledged save of a bundle on the drive was unpublished after 100 s. Its journal ends with the reported close, and that peer's next action took 90 s.
+    Presumably the mount was killed, and `findWrittenInodes`, which reads `/proc` of all processes without a deadline, had not returned.
+  - 640076: a peer was killed and backed up 0.14 s after an acknowledged save on the drive, and restored later. The member was then unclosed, and a prune waited for it until the end.
+  - 640076 too: a purge removed a file from a folder, the peer was restored, and a user created that name again. After the purge's cancel, the first file was not listed. Presumably the new one counted as its edit.
+  - 640086: `pmesh mount --timeout 2s` failed at its start with "use of closed network connection".
+- The load script of retention, seed 500001: one version was "being copied" for 60 s after cancels of purges and a higher number of copies, and the next check was right.
+  By reading, a row can stay claimed after its erased move stops being current, and its taker then drops it as erased. Not reproduced.
 - `folder-faults` 402080: [a replaced version returned as a conflict copy](folder-final-sweeps.md).
 - [The store's load](store-load.md), seed 41020: two `evict` requests got no response in 60 s. A confirmation query may have held `evictionLock`.
 - A former host, restored from a backup from before its `pool leave`, stayed at "reconciling claims" for a whole check of 70 s. 147 further restores did not repeat it.

@@ -14,5 +14,7 @@
 - By reading, the second is unsafe: the author's store may have lost a later delete or edit too, which only its folder remembers. A folder that published the old version
   first would bring it back as a new file, which that delete does not cover.
 - `folder-faults` 201038 is this bug, by a trace. Two restored folders had no record of the file and published it as a new one, and a wiped one kept its record and stayed `blocked`.
+- `folder-faults` 402181 is the same. One of 33 further runs of 985082e repeated it, on the same path. The bytes did not differ: three folders had the file in `reels/a`, and the fourth also in `reels/3-22`.
+  That one had renamed the directory, was wiped, and reported the file as not in the store. All four stores were wiped or restored.
 - Fixed in part (inferred from `folder-faults` 301129): the record is also rebound to a version with the same bytes and mtime that has since been replaced or deleted.
   The folder then follows the project, and `history` has the bytes. `TestFolderFollowsTheEditOfAVersionWhoseRepeatIsLost` shows it.
