@@ -83,6 +83,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 
 - [One transfer scheduler: push the edits, pull the rest](transfer-scheduler.md)
 - [A push tree that survives slow and lost forwarders](push-tree.md)
+- [More edits than a link or a processor can carry](edit-overload.md)
 - [A part is bound to a source only when that has room](part-admission.md)
 - [How content is pulled](part-transfer.md)
 - [Moving trees and large files between the CLI and the peer](bulk-transfer.md)

@@ -14,6 +14,9 @@ Does the p99 now stay below 1 s on the seed that failed and on a new one? What d
 
 With a lane of the store for edits, the next questions were: what is now the longest stage of the slowest edits, and where do documents, 200 edits a second and downlinks of 100 Mbit/s stand? None of those three had run at full size with the present tree, and 150 peers on one machine have neither its hubs nor its fan-out.
 
+The last clusters asked: does [pulling only from the parent](edit-overload.md) end the collapse of overloaded households, and does the final code converge with no wrong answer, also with private projects and on another seed?
+The shared machine was losing a third of its CPU time to its host, so that even 30 peers overloaded it.
+
 ## Method
 
 `pmesh-cluster generate households --peers 600` (seed 1) ran on 140 VMs with two cores, as [the manual](../docs/cluster.md#several-machines) describes. All peer directories were on the VMs' disks.

@@ -92,7 +92,7 @@ func (s *source) takeBatchLocked(first *holder, selected *unit) []*unit {
 // there is none, or if another holder should supply it.
 func (h *holder) selectUnitLocked() (selected *unit) {
 	d := h.download
-	if d.isAwaitingPush || h.defersToLANLocked() {
+	if d.isAwaitingPush || h.isDeferredLocked() {
 		return nil
 	}
 	lowestCount, scanCount, completeCount, isRead := 0, 0, 0, d.getPriority() == priorityRead
@@ -171,7 +171,7 @@ func (h *holder) findBetterHolder(pending *unit) *holder {
 		}
 		otherTier := other.getTier(pending)
 		isBetter := otherTier < ownTier || (otherTier == ownTier && other.isFasterThan(h, pending))
-		return isBetter && !other.defersToLANLocked()
+		return isBetter && !other.isDeferredLocked()
 	})
 	if index < 0 {
 		return nil

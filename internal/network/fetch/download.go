@@ -91,6 +91,9 @@ type download struct {
 
 	// isReplaced is set once the claim of a later version of the file has arrived.
 	isReplaced bool
+	// parentSource is the last result of selectParentSourceLocked. bypassesParent stays set once a parent has timed out.
+	parentSource   claim.DeviceID
+	bypassesParent bool
 
 	isWatching, hasWideWatches bool
 	// wasThrottled is set once the download limit has slowed a request.

@@ -43,6 +43,7 @@ type Downloader struct {
 	overdueTimes  map[overdueKey]time.Time
 	stallBackoffs map[transport.Class]int
 	retry         retryState
+	overload      overloadState
 	// bufferedBytes counts content that is requested and not yet durable.
 	bufferedBytes int
 	// reservations holds the call that is fetching each blob of a large tree.

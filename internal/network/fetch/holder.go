@@ -70,7 +70,7 @@ func (h *holder) markReadyLocked() {
 func (d *download) presumeHolderLocked(fallback claim.DeviceID) {
 	devices := d.likelyHolders
 	switch {
-	case d.getNearbyOnlyDuration() > 0:
+	case d.getNearbyOnlyDuration() > 0 || d.isLimitedToParent():
 		return
 	case d.priority == priorityEdit: // No other neighbor has had time to store it.
 		devices = []claim.DeviceID{d.author}

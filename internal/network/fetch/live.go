@@ -251,7 +251,10 @@ func (d *download) followPushLocked() {
 	} else {
 		d.demoteIfBulkLocked()
 	}
-	if d.isWatching {
+	if d.priority == priorityEdit {
+		d.downloader.scheduleOverloadCheckLocked()
+	}
+	if d.parentSource = d.selectParentSourceLocked(); d.isWatching || d.isLimitedToParent() {
 		d.startWatchesLocked()
 		d.updateWatchesLocked()
 	}

@@ -168,7 +168,7 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 		for _, h := range requested.download.holders {
 			other := h.source
 			isUsable := other != c.source && h.canSupply(requested) && !other.isStalled(c.class) && !other.sharesUplink(c.source)
-			if isUsable && !h.defersToLANLocked() && (c.isOverdue || c.gainsFromMove(requested, h)) {
+			if isUsable && !h.isDeferredLocked() && (c.isOverdue || c.gainsFromMove(requested, h)) {
 				c.moveUnitsLocked()
 				return
 			}

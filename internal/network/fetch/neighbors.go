@@ -97,6 +97,8 @@ func (d *download) startWatchesLocked() {
 
 func (d *download) needsWatchLocked(s *source) bool {
 	switch remote := s.link.Remote(); {
+	case d.isLimitedToParent():
+		return !d.excludesSource(s)
 	case d.hasWideWatches || d.wasDropped || d.getPriority() == priorityRead:
 		return true
 	case d.getNearbyOnlyDuration() > 0:

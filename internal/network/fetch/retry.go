@@ -165,8 +165,7 @@ func (d *download) getRetryTime() time.Time {
 // isDormant reports whether no source has offered the tree although its watches were repeated. An offer or a new
 // source wakes such a download, so a retry rarely finds anything.
 func (d *download) isDormant() bool {
-	return d.retryCount >= watchRepeatRetryCount && !d.hasReader() && !d.isDiskFull &&
-		!slices.ContainsFunc(d.holders, func(h *holder) bool { return h.hasRoot })
+	return d.retryCount >= watchRepeatRetryCount && !d.hasReader() && !d.isDiskFull && !d.isOffered()
 }
 
 func (d *download) setRetryCountLocked(count int) {
@@ -225,7 +224,7 @@ func (q *Downloader) retryStalledLocked() {
 			authors[project] = append(known, d.author)
 		}
 		if !time.Now().Before(d.getRetryTime()) {
-			if !d.isDiskFull && (!d.isLiveEdit() || q.retry.takeSearchBudget(editCount)) {
+			if !d.isDiskFull && !d.isLimitedToParent() && (!d.isLiveEdit() || q.retry.takeSearchBudget(editCount)) {
 				searches[project] = cmp.Or(searches[project], &Search{})
 				searches[project].addDownload(d)
 			} else if !d.isDiskFull {

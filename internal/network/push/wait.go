@@ -1,6 +1,7 @@
 package push
 
 import (
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -82,6 +83,21 @@ func (t *pushTree) isDownlinkFullLocked() bool {
 		}
 	}
 	return false
+}
+
+// GetStoringParent returns the parent if that answers and stores the edits of project, or else the zero id.
+func (p *Pusher) GetStoringParent(project claim.ProjectID) (none claim.DeviceID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t := p.trees[project]
+	if t == nil || t.parent == nil || t.parent.isSilent() {
+		return none
+	}
+	parent := t.parent.link.Remote()
+	if slices.ContainsFunc(t.candidates, func(next candidate) bool { return next.device == parent && next.home.isForwarderOnly }) {
+		return none
+	}
+	return parent
 }
 
 // RecordSkippedEdit follows the arrival of the claim of an edit whose content this follower does not fetch.
