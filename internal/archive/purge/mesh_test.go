@@ -103,6 +103,10 @@ func (d *device) endDelay() { d.restartWithDelay(time.Second) }
 // finishPurge ends the delay on each device, and waits until all have deleted the bytes.
 func finishPurge(id string, devices ...*device) {
 	devices[0].t.Helper()
+	// A pushed body stays on offer for some seconds, which exceeds the short delay. It must not pass to a restarted device.
+	for _, d := range devices {
+		d.Stop()
+	}
 	for _, d := range devices {
 		d.endDelay()
 	}
