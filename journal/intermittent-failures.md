@@ -126,3 +126,26 @@ These failed once each at a load of 400 to 700.
 
 - Delays at one lock in 4. On a busy machine each sleep also costs a wait for a processor, and packages exceeded 15 minutes.
 - Sharing the seeds of the folder simulation among goroutines. Each history seeds the process's `crypto/rand`, so it needs processes.
+
+## Third sweep
+
+The machine was again shared, at load averages of 400 to 1,000, and its host took 30 to 65% of the processor time. A first run with 24
+packages at once got 2.4 cores, and 13 packages exceeded 10 minutes: Linux gives each session one share (`sched_autogroup_enabled`),
+however many threads it has. Later runs used `go test -p 5 -exec "setsid -w"`.
+
+Peers have many timeouts of 0.2 to 4 s, so a test that is correct at any order of events can still fail from a delay alone. CI therefore
+runs 4 packages at once instead of 32, and compiles the release's other architectures before the tests, not beside them.
+
+| Test | Failures | Cause | Change |
+| --- | --- | --- | --- |
+| `TestDemo` | 2 | The demo made a new host join the pool before that had the catalog. | The demo waits for it. |
+| `TestPeersThatNeverReturn` | 1 | It had 5 s to damage a configuration between a kill and a restart. | A wrapper of the binary fails the restart. |
+| `TestTwoHostsReplayOneSchedule` | 3 | It gave the runners a minute for their setup. Each start of a process took up to 30 s. | It waits until a runner fails, which bounds its own setup. |
+| `TestStalledConnectionsAreBoundedAndBlockNoMember` | 1 | 2,500 connections shared one deadline of 10 s. | Each has its own. |
+| `TestNewKeeperSeeksNoVersionThatOthersHaveDeletedButAHolderWaits` | 1 | Presumably a device got purged bytes from a pushed body, which stays on offer for 5 s while the test's purge delay is 1 s. Neither 240 repetitions nor 12 with a forced late push reproduced it. | All devices stop before the delay is shortened. |
+| `TestOnlyTheGroupOfALargePoolServesAProject` | 1, in the second sweep | Presumably hosts placed files with different views of the group. The test had checked only the writer's. | It waits for each host's view. |
+| `TestForwardedAnswersAreLabelled` | 0 | It needed one of 10 catch-ups to last longer than 50 ms. | It stalls the catch-up, and then checks the answers while that finishes. |
+
+Not changed: six tests exceeded a timeout of 30 to 120 s in runs that were about 20 times slower than usual. In such a run,
+`TestManyClipsHaveOneProgressAndAListThatKeepsItsScrollPosition` lost its scroll position, presumably because a poll exceeded its 4 s and
+the page replaced the list by a notice.
