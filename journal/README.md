@@ -68,6 +68,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Keeping saves and edits out of other work's way](commit-fairness.md)
 - [Answers for a new subscription](forwarded-answers.md)
 - [The regression at 1,000 peers](thousand-peer-regression.md)
+- [Fewer messages and wake-ups on an overloaded machine](overloaded-machines.md)
 - [T10: the last claims, and reads during a delivery](shuffled-delivery.md)
 - [Convergence after a partition](heal-convergence.md)
 - [Faults in replication and catching up](replication-faults.md)

@@ -44,3 +44,9 @@ One bulk worker for a rotational disk follows an earlier measurement of 18 s aga
 
 A rewrite in place that stalled for 5 s was published half-written. Nothing tells it from a finished update, so the delay only moves the boundary. It is now that of a file
 which has grown, 10 minutes: a late version is reported as waiting, and a torn one is not reported at all. Asking the page cache whether the writer has called `fsync` could shorten it; that was not tried.
+
+## The delete again, with the mapping released every 20 ms
+
+On tmpfs, with a load average of 500 to 800. In 270 s of the delete, 529 notes took a median of 0.5 s and at most 1 s, and the folder's peer peaked at 511 MiB. In 900 s, 1,494 notes took 0.6 s and at most 3 s,
+at 520 MiB, and the delete had not ended. A third run did not receive the files within its 500 s, at 518 MiB. Samples never had over 410 MiB of anonymous memory and 43 of mapped files.
+So the peaks are brief, and probably come from a release that waited for a core. The goal of 512 MiB is missed by 2%, and was not measured on an idle machine.

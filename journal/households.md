@@ -167,3 +167,20 @@ Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s o
 - The report has no hop counts, because events do not name a source. `serve --log-level debug` does: joining `pushing an edit`, `push arrived` and `request was answered` by root gives each path.
 - The mesh dials 200 links a second, and each fast laptop that is down about 350 times. The founder has over 400 links. Both cost packets, and are most of what remains of the hosts' goals.
 - 2,400 peers, packet loss, households without mDNS and seeds beyond 3 have not run on many machines. Four cores for each household would separate the product from the tunnels.
+
+## 150 peers on one machine, against `8402b36`
+
+Seeds 1 to 3 ran alternately on one 32-core VM, with `--duration 40` and `--timeout 30s`. The new build was a late one of 0.3.0 with [two experimental changes](overloaded-machines.md), for which this workload has little use.
+
+| | New, by seed | `8402b36` |
+| --- | --- | --- |
+| Edits, p50, ms | 81; 90; 87 | 290; 301; 375 |
+| p99, ms | 407; 576; 408 | 2,421; 3,589; 3,492 |
+| CPU time of the peers, s | 304; 337; 282 | 617; 498; 570 |
+| Link bytes for each useful byte | 1.09; 1.10; 1.05 | 2.44; 2.29; 1.68 |
+| Half of the clips have a first copy, s | 17; 23; 12 | Unfinished; unfinished; 32 |
+| CPU time that the host withheld, s | 41; 5; 14 | 390; 4; 71 |
+| Violations | 28; 43; 0 | 133; 171; 123 |
+
+The shortened timeout was a mistake: only the last run of the new build finished its footage within it. The other five report P5, and also P1 and refusals, presumably from the final reads of unfinished clips.
+Those were not inspected, so these runs show speed and not correctness. In each, 2 to 11% of the emulated packets were over 10 ms late.
