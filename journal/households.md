@@ -49,6 +49,7 @@ The steps differ in several commits and in their VMs, so a row gives the gain of
 | `3b4ad227`*, without shortcuts | | 0.18, 0.44, 0.87 | 0.30 | 70, open | 125, open | open | | 13%, 45, 242 |
 | `fc1c3b69`* | No moves or early pulls behind a full downlink; one count of sources for a household | 0.157, 0.41, 1.04 | 0.38 | 45, 108 | 108, 172 | 167, 237 | 1.16; 1.11 | 13%, 45, 162 |
 | `fc1c3b69`*, seed 3 | | 0.166, 0.48, 0.98 | 0.16 | 34, open | 90, open | open | | 13%, 48, 193 |
+| About `487440c3`*, ended after 20 s | A lane of the store for edits | 0.136, 0.36, 0.95 | | 39, unknown | | | | 12%, 47, 225 |
 
 Why the last ones were last, in each:
 
@@ -68,6 +69,7 @@ Why the last ones were last, in each:
    Up to 29 sources sent at once, 89 of 161 requests for footage were canceled after 2 to 16 s, and round trips reached 2 s. Without shortcuts, on the same VMs, that household was fine and another collapsed for 30 s. So that state decided the p99 of both runs, and only their medians compare.
 9. **`fc1c3b69`**, on other VMs, whose hosts took only 7% of the CPU time. No household collapsed. 69% of the slowest 1% involved a saturated machine, and in 41% the longest stage was the local save.
    One edit of the project of all members had 30% of them: its save took 1.0 s beside that of a clip, on a VM that lost half of its CPU time. With seed 3, 30% began in one household that was uploading footage.
+10. **About `487440c3`.** Its files were lost, so the row has only the figures that had been noted. One peer crashed, which `0fec39d0` fixed. The tail was footage that did not yield to pushes in one 20 Mbit/s household (27%), a hub at 100% CPU, and broken trees.
 
 ## Where the time goes
 
@@ -158,6 +160,10 @@ Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s o
 - The `claim` stage looks large (a third of the time), but it includes a deliberate wait for the content, so that both share an fsync.
 - The slowest single edits are mostly versions that were already replaced, which keepers fetch last. A sample ends at a replacing write only if that is the next write of the path and its author had seen the first. That rule is unchanged, so they count in full.
 - Periodic status requests made the hosts count their copies, so the runner now samples the links alone, and the byte counts only at the phases' ends.
+- One run was wasted, because it began while three overloaded machines were still in the audit of the previous one, and its routers replaced theirs. Start a machine's next run only after its runner has ended, and give it another coordinator port.
+- **A large edit that pauses footage for longer than its own time** gained nothing. At full size, footage had kept about 4 of 18 Mbit/s while a document was queued. In `linkbench` (20 Mbit/s, 50 ms of buffer, 80 s, five variants side by side, 17% of the packets late), documents took a median of 3.8 s as built,
+  3.8 and 4.6 s with pauses of two and three times their time, and 4.2 and 4.9 s when smaller edits paused longer too. Footage lost 5 to 9 of its 28 points, and small edits were no faster.
+- **A burst of 8 MiB of new files as edits**, instead of 4, would have pushed a document that took 25 s as its author's third new one in 2 s. It was dropped, because the first files of an import then delay a rewritten document (`TestEditWithoutADeltaOvertakesSmallerNewFiles`).
 - A run that ends before the footage has arrived also reports P1 and `refusal`, because the checker assumes convergence before the final reads.
 
 ## Next
