@@ -107,7 +107,7 @@ What stands in the way:
 
 ## Beyond the default load
 
-These runs ended 30 s after the last restart, so they say nothing about footage.
+These runs ended 10 to 50 s after the last restart, so they say nothing about footage.
 
 | Commit | Load | Edit | Save, 99% | Notes |
 | --- | --- | --- | --- | --- |
@@ -116,9 +116,26 @@ These runs ended 30 s after the last restart, so they say nothing about footage.
 | `fc1c3b69`* | 80 edits a second; ended after 15 s | 0.24, 0.83, 3.8 | 1.00 | Two households had 57% of the slowest 1%, and 67% involved a saturated machine. Links stayed at 31 for each peer. |
 | `f6a22804`* | 80% of the peers behind NAT | 0.18, 0.49, 1.71 | 0.20 | 0.6% of the links were relayed. These routers keep ports, so hole punching works. |
 | `86fcf8d1` | 200 edits a second | 8.1, open, open | Open; 3.6 at 90% | The whole mesh collapsed as in step 2: 110 links for each peer, machines 88% busy or stolen, 1,071 saves unsent. One peer had 158 goroutines waiting to extend a search for holders. |
+| `2b75d732`* | A document every 2 s, for 90 s | 0.139, 0.42, 1.13 | 0.29 | A document minus its upload: 1.0, 3.3, 13. 34 followers' reads: 1.1, 3.0, 6.0. |
+| `184bd233` and `4cc8d7cc` | The same | 0.140, 0.37, 0.99 | 0.21 | 0.94, 2.9, 14. Reads: 1.0, 2.5, 3.2. |
+| The same build | 80 edits a second, for 100 s | 0.196, 0.81, 15 | 0.19 | A hub woke with a backlog, and [its subtree waited for it](edit-overload.md#a-parent-that-is-behind). Outside the largest project, no listed p99 exceeded 2.5 s. |
+| `2b75d732`* | 200 edits a second, for 50 s | 0.66, 30, open | 11 | 38 links for each peer, and every save was acknowledged. |
+| `bc36acf9` and the first [overload rule](edit-overload.md)* | The same | 0.51, 26, open | 2.3 | 36 links. Saves on peers that were never down: p99 0.73 s, and 0.46 s without the runner's queue. |
+| The same build* | And 100 Mbit/s down | 0.36, 7.6, 31 | 2.9 | No downlink was full. The largest project has 98% of the slowest 1%. |
 
-The last run also reported P3 and P4, because claims were still arriving during the final reads. In each of the 18 listed cases of P3, a peer applied a claim after or just before its last observation, or showed one without an earlier event.
+The run of `86fcf8d1` also reported P3 and P4, because claims were still arriving during the final reads. In each of the 18 listed cases of P3, a peer applied a claim after or just before its last observation, or showed one without an earlier event.
 The script around the runner killed 16 peers there whose status took over 4 s.
+
+What stands in the way, against a model in which each downlink serves the least remaining bytes first at 95% of its rate, with no delay, churn or footage:
+
+- **Documents (goal: p99 2 s).** The model gives 0.2, 1.1 and 2.5 s, because several documents of the largest project arrive within 2 s on links that edits fill by a third. So no scheduler meets the goal on this schedule.
+  The measured p99 is one version that was replaced 0.66 s after its save, and then fetched in the background (3% of the samples). The next worst took 13 and 9 s.
+- **200 edits a second.** 20 households need more than their 20 Mbit/s, up to 2.1 times, and the model's p99 is 48 s. With 100 Mbit/s down it is 0.11 s. But the largest project then needs about 575 Mbit/s from three hubs, whose VMs were at 100% with 60 to 200 Mbit/s each.
+  In one profiled household the peers used about a quarter of the two cores, and most of the rest went to the network's tunnels and the VM's host. Those VMs cannot show whether the goal of 1 s is met.
+- **Saves (goal: p99 100 ms at 200 edits a second).** Every request of over 2 s was the first of a restarted peer, or followed it at once. Such a peer answers only after an exchange with each neighbor in reach, so that an old disk gives no old answer. The worst waited 60 s, although one ready keeper had answered after 6 s.
+  Bounding that wait would weaken the promise, so it stays. Other saves took a median of 10 ms and at most 1.7 s, on saturated machines.
+
+**2,400 devices (T39) never ran.** They need 560 VMs with 1,120 cores. Starting takes about 7 minutes, the setup at least 1, and the load with its last restarts 3: over 200 core-hours, without waiting for the footage. 222 were left for all the runs of the last day.
 
 ## The emulation on one machine
 
@@ -156,10 +173,11 @@ Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s o
 ## Wrong guesses and failures
 
 - A run failed to start on 3 of 140 machines, because the previous run's cables outlasted it while the kernel retransmitted on closed sockets. The router now removes them.
-- The VMs' network has one rate for both directions. Shaping the upload on the router's bridge, through an `ifb` interface, cut those households off. So 100 Mbit/s down has not run at full size. On one machine, 150 peers with it gave no result at a load average of 700: a quarter of the packets were late.
+- The VMs' network has one rate for both directions. Shaping the upload on the router's bridge, through an `ifb` interface, cut those households off. The router now shapes the upload on a cable of its own. On one machine, 150 peers with it gave no result at a load average of 700: a quarter of the packets were late.
 - The `claim` stage looks large (a third of the time), but it includes a deliberate wait for the content, so that both share an fsync.
 - The slowest single edits are mostly versions that were already replaced, which keepers fetch last. A sample ends at a replacing write only if that is the next write of the path and its author had seen the first. That rule is unchanged, so they count in full.
 - Periodic status requests made the hosts count their copies, so the runner now samples the links alone, and the byte counts only at the phases' ends.
+- `--private` failed on several machines: the founder restricts the projects before the other machines have created them. So private projects have not run at full size.
 - One run was wasted, because it began while three overloaded machines were still in the audit of the previous one, and its routers replaced theirs. Start a machine's next run only after its runner has ended, and give it another coordinator port.
 - **A large edit that pauses footage for longer than its own time** gained nothing. At full size, footage had kept about 4 of 18 Mbit/s while a document was queued. In `linkbench` (20 Mbit/s, 50 ms of buffer, 80 s, five variants side by side, 17% of the packets late), documents took a median of 3.8 s as built,
   3.8 and 4.6 s with pauses of two and three times their time, and 4.2 and 4.9 s when smaller edits paused longer too. Footage lost 5 to 9 of its 28 points, and small edits were no faster.
@@ -168,25 +186,7 @@ Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s o
 
 ## Next
 
-- Let a small save pass an import on a busy processor, and rank small replaced versions before footage.
-- Run documents and 200 edits a second again. Rate probes on the VMs gave one 20 Mbit/s household 16 MiB/s, which makes it a hub, and a third of those with 500 Mbit/s no more than that.
+- Keep a device from becoming a parent while it has a backlog of edits, and let a hub that is short of CPU time take fewer copies for the pool.
+- Make the founder's runner wait for the private projects of other machines.
 - The report has no hop counts, because events do not name a source. `serve --log-level debug` does: joining `pushing an edit`, `push arrived` and `request was answered` by root gives each path.
-- The mesh dials 200 links a second, and each fast laptop that is down about 350 times. The founder has over 400 links. Both cost packets, and are most of what remains of the hosts' goals.
-- 2,400 peers, packet loss, households without mDNS and seeds beyond 3 have not run on many machines. Four cores for each household would separate the product from the tunnels.
-
-## 150 peers on one machine, against `8402b36`
-
-Seeds 1 to 3 ran alternately on one 32-core VM, with `--duration 40` and `--timeout 30s`. The new build was a late one of 0.3.0 with [two experimental changes](overloaded-machines.md), for which this workload has little use.
-
-| | New, by seed | `8402b36` |
-| --- | --- | --- |
-| Edits, p50, ms | 81; 90; 87 | 290; 301; 375 |
-| p99, ms | 407; 576; 408 | 2,421; 3,589; 3,492 |
-| CPU time of the peers, s | 304; 337; 282 | 617; 498; 570 |
-| Link bytes for each useful byte | 1.09; 1.10; 1.05 | 2.44; 2.29; 1.68 |
-| Half of the clips have a first copy, s | 17; 23; 12 | Unfinished; unfinished; 32 |
-| CPU time that the host withheld, s | 41; 5; 14 | 390; 4; 71 |
-| Violations | 28; 43; 0 | 133; 171; 123 |
-
-The shortened timeout was a mistake: only the last run of the new build finished its footage within it. The other five report P5, and also P1 and refusals, presumably from the final reads of unfinished clips.
-Those were not inspected, so these runs show speed and not correctness. In each, 2 to 11% of the emulated packets were over 10 ms late.
+- 2,400 peers, private projects, packet loss, households without mDNS and seeds beyond 3 have not run on many machines. Four cores for each household would separate the product from the tunnels.
