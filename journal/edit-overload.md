@@ -41,6 +41,20 @@ At full size, 200 edits a second ran for 50 s on two sets of VMs, once each. The
 
 Over 1% of the samples were unfinished at the end of both runs.
 
+## A parent that is behind
+
+At 80 edits a second, a hub woke at 65 s with the edits of 50 s to fetch, while its machine was saturated by copies for the pool. From 75 s on, 15 households of the largest project got each edit at the same time as one another, and just after that hub, although two other hubs had it after 0.4 s.
+That run has no debug logs, so the cause is inferred: the hub had become their parent, it kept sending old edits, and so the rule held them to it until the load ended.
+
+A second version also watches the usual fast keepers, and bypasses a parent that lacks an edit which one of them has offered for 300 ms and two round trips. A parent that has the edit is still the only source, so the simulated figures stay at 1.01 to 1.02.
+
+| The same VMs and schedule, one run each | Half | 90% | 99% | Bytes for each useful one |
+| --- | --- | --- | --- | --- |
+| `4cc8d7cc` | 0.196 s | 0.81 s | 15 s | 1.41 |
+| With that bypass | 0.195 s | 0.63 s | 2.35 s | 1.32 |
+
+The woken hub fetched far fewer copies in the second run, so part of the gain may be chance. Half of the remaining slowest 1% were in the household whose edits need 84% of its downlink. No simulated test has this case yet.
+
 ## Wrong guesses
 
 - **The first version gave up on the parent after 30 s without an offer.** At full size the backlogs were longer. From 50 s on, those households had 32 to 56 sources again, and got a third of their edits twice. In simulation it carried 1.05 to 1.18 bytes for each saved one.

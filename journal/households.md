@@ -116,10 +116,11 @@ These runs ended 10 to 50 s after the last restart, so they say nothing about fo
 | `fc1c3b69`* | 80 edits a second; ended after 15 s | 0.24, 0.83, 3.8 | 1.00 | Two households had 57% of the slowest 1%, and 67% involved a saturated machine. Links stayed at 31 for each peer. |
 | `f6a22804`* | 80% of the peers behind NAT | 0.18, 0.49, 1.71 | 0.20 | 0.6% of the links were relayed. These routers keep ports, so hole punching works. |
 | `86fcf8d1` | 200 edits a second | 8.1, open, open | Open; 3.6 at 90% | The whole mesh collapsed as in step 2: 110 links for each peer, machines 88% busy or stolen, 1,071 saves unsent. One peer had 158 goroutines waiting to extend a search for holders. |
-| `2b75d732`* | A document every 2 s, for 90 s | 0.139, 0.42, 1.13 | 0.29 | A document minus its upload: 1.0, 3.3, 13. 34 followers' reads: 1.1, 3.0, 6.0. |
+| `8f307b7f`* | A document every 2 s, for 90 s | 0.139, 0.42, 1.13 | 0.29 | A document minus its upload: 1.0, 3.3, 13. 34 followers' reads: 1.1, 3.0, 6.0. |
 | `184bd233` and `4cc8d7cc` | The same | 0.140, 0.37, 0.99 | 0.21 | 0.94, 2.9, 14. Reads: 1.0, 2.5, 3.2. |
 | The same build | 80 edits a second, for 100 s | 0.196, 0.81, 15 | 0.19 | A hub woke with a backlog, and [its subtree waited for it](edit-overload.md#a-parent-that-is-behind). Outside the largest project, no listed p99 exceeded 2.5 s. |
-| `2b75d732`* | 200 edits a second, for 50 s | 0.66, 30, open | 11 | 38 links for each peer, and every save was acknowledged. |
+| With a bypass of such a parent | The same, on the same VMs | 0.195, 0.63, 2.35 | 0.36 | |
+| `8f307b7f`* | 200 edits a second, for 50 s | 0.66, 30, open | 11 | 38 links for each peer, and every save was acknowledged. |
 | `bc36acf9` and the first [overload rule](edit-overload.md)* | The same | 0.51, 26, open | 2.3 | 36 links. Saves on peers that were never down: p99 0.73 s, and 0.46 s without the runner's queue. |
 | The same build* | And 100 Mbit/s down | 0.36, 7.6, 31 | 2.9 | No downlink was full. The largest project has 98% of the slowest 1%. |
 
