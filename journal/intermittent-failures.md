@@ -144,8 +144,9 @@ runs 4 packages at once instead of 32, and compiles the release's other architec
 | `TestStalledConnectionsAreBoundedAndBlockNoMember` | 1 | 2,500 connections shared one deadline of 10 s. | Each has its own. |
 | `TestNewKeeperSeeksNoVersionThatOthersHaveDeletedButAHolderWaits` | 1 | Presumably a device got purged bytes from a pushed body, which stays on offer for 5 s while the test's purge delay is 1 s. Neither 240 repetitions nor 12 with a forced late push reproduced it. | All devices stop before the delay is shortened. |
 | `TestOnlyTheGroupOfALargePoolServesAProject` | 1, in the second sweep | Presumably hosts placed files with different views of the group. The test had checked only the writer's. | It waits for each host's view. |
+| `TestUploadIntoADeletedDirectoryFailsAndCanBeDismissed` | 1 | Presumably it dismissed the placeholder, which the list still showed in place of the upload. | It waits for the upload's row. |
 | `TestForwardedAnswersAreLabelled` | 0 | It needed one of 10 catch-ups to last longer than 50 ms. | It stalls the catch-up, and then checks the answers while that finishes. |
 
-Not changed: six tests exceeded a timeout of 30 to 120 s in runs that were about 20 times slower than usual. In such a run,
+Not changed: eight tests exceeded a timeout of 1 to 5 minutes once each, in runs that were about 20 times slower than usual. In such a run,
 `TestManyClipsHaveOneProgressAndAListThatKeepsItsScrollPosition` lost its scroll position, presumably because a poll exceeded its 4 s and
 the page replaced the list by a notice.

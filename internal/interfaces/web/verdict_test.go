@@ -214,6 +214,7 @@ func TestUploadIntoADeletedDirectoryFailsAndCanBeDismissed(t *testing.T) {
 	page.waitForText("#uploads", "1 file not uploaded", "Its folder was deleted")
 	_, err = server.GetEntry(t.Context(), "film/card", client.ListOptions{})
 	testutil.RequireErrorIs(t, errcode.NotFound, err)
+	page.waitForText("#details", "1 of 2 files saved") // The list may still have shown the placeholder of the upload.
 	page.activateControls("Close", "Dismiss card", "Dismiss upload")
 	page.waitForUnsafeVerdict("has no such upload")
 }
