@@ -240,6 +240,7 @@ func TestDisksAreRemovedAcrossKillsAndALostOneIsFetchedAgain(t *testing.T) {
 		_, err = s.Peer(0).RunCommand(t.Context(), command[0], command[1:]...)
 		testutil.RequireErrorText(t, "offline", err)
 	}
+	testutil.ExpectFailure(t, err) // The evicted clip is on another disk, and peer 1 has it.
 	s.RunCommand(0, "disk", "remove", "--lost", s.disks[2].Directory)
 	s.requireCopies(-1)
 	s.requireEverything()
