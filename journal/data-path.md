@@ -53,6 +53,34 @@ The 100,000 files are slower than in 0.2.0, and the cause of that difference was
 The author's garbage collector used 11 of its 29 s. Bundle patterns (0.9 s of that thread) and the growth of reply buffers (2.4 s) were removed before the runs above, and were not timed apart. Reaching 11 s needs
 an engine that observes, publishes and commits its records in a pipeline.
 
+## Less work for each byte, and more overlap
+
+A build just before `6088d20c` and three variants ran alternately on 8 reserved cores, whose host withheld no time. The other 24 were saturated, which slows these through shared caches and hyperthreads. Seconds, with the median CPU seconds:
+
+| Variant | `put` until a second peer has it | `offload --copies 3` | Folder to folder |
+| --- | --- | --- | --- |
+| **As it is** | 3.29, 3.42, 3.25 (20.2) | 7.12, 6.86, 7.17 (40.2) | 3.66, 3.85 (21.0) |
+| No paired hashes of large chunks (`4c921ff5`) | 3.33, 3.66, 3.44 (21.3) | 7.40, 7.15, 7.40 (43.0) | |
+| A prototype that verifies the copies while it reads the card back | | 7.26, 6.60, 6.84 (40.4) | |
+| Four jobs for large files, not two | | | 4.01, 4.00 (21.7) |
+
+Pairing saves 5 to 7% of the CPU time. The overlap gains at most 4%, within the spread, and would need a verdict before the card's own checks, so it was dropped. More jobs end together, and then leave more for the receiver.
+
+The CPU time alone is 2.5, 5.0 and 2.6 s of eight cores, against goals of 2.5, 5.4 and 3.0 s. So the goals need every core busy for 87 to 100% of the time, and they are for 70 to 77%. The 19.6 CPU s of one transfer were:
+
+| Work | CPU s |
+| --- | --- |
+| SHA-256: to name, before sending and on arrival | 4.3 |
+| From the CLI through the API's socket | 3.3 |
+| Writing both stores to tmpfs | 3.2 |
+| TLS, the multiplexer and the link's sockets | 4.1 |
+| The boundary search | 1.4 |
+| Reading back after the write, and for sending | 1.2 |
+| Other | 2.1 |
+
+Two ideas were rejected on paper. A boundary search with AVX-512 needs about 100 vector instructions for 64 bytes, which would save under 1 s. `sendfile` inside the tar stream would save up to 2 s, but the peer
+would read the pages after the CLI had checked that the file was unchanged.
+
 ## Memory of builds with cgo
 
 With cgo, Pebble allocates its cache with `malloc`, outside the Go runtime's limit, and glibc spreads it over many arenas. Three keepers received a million files of 300 bytes from one

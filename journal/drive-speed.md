@@ -71,8 +71,24 @@ One run of each build on five cores of their own and tmpfs, beside a load over 2
 
 A goroutine for each request spent 15% of the peer's time on growing its stack. What remains for `tar` is about 0.35 ms for each request, which passes through the kernel, the mount and the peer.
 
+### Third pass
+
+As root, `tar` sets each file's mtime, owner and mode in three calls, and the kernel asks for the set-ID bits before a `chown`. That made nine requests for a file, not six. With `FUSE_HANDLE_KILLPRIV` the
+kernel does not ask, and the mount answers a change that changes nothing from the result of the one before, for as long as the kernel could have cached that. The two were not timed apart.
+
+| One run each, on 8 reserved cores beside 24 saturated ones | Seconds | CPU s: file system; `tar` |
+| --- | --- | --- |
+| Before | 29.9 | 31.9; 2.9 |
+| After | 22.7 | 24.2; 2.5 |
+| rclone | 22.9 | 23.2; 3.5 |
+
+A program that sets no owner or mode gains nothing. These times are mostly wake-ups of idle virtual cores: the first build took 218 s while the host withheld half of the CPU time.
+
+Two designs were rejected on paper, because each gives up a guarantee. An absent name from a cached listing would hide a file that `put` has just saved. A write that returns before the peer has it would be lost in a kill of the mount.
+Storing a clip while it is written cannot bring `cp` and its publication within twice the time of `put`: `cp` and the delay of 1 s alone exceed that.
+
 ## Next steps
 
 1. Store a large file while it is written in order. It is copied to the overlay and then to the store.
-2. Send fewer requests for a small file: answer a lookup of an absent name from a listing, and join the mtime with the close. Keep its bytes in the journal.
+2. Send fewer requests for a small file: join the mtime with the close. Keep its bytes in the journal.
 3. One sequential reader gets 62 to 67 MB/s of the link's 125. The cause is not known; the link's emulation shares the five cores.

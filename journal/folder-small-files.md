@@ -43,10 +43,20 @@ Both are faster for the edit than before, and the second would also slow an impo
 ## What stands in the way of 11 s
 
 The receiver's engine still needs about 12 s by itself: 3.7 s to observe the remote tree, 3.0 s for two commits of the state, 2.5 s for renames, which the kernel serializes in one directory, and 2.1 s to plan. Both peers need 66 CPU s, or 8.3 s of eight cores.
-Two ideas are left, each worth about 1.5 s:
+One idea is left, worth about 1.5 s: observe a new directory by one listing, not by a lookup for each file. A flat directory of 100,000 files would then be one long step, so it needs a listing of a range of names.
 
-- Observe a new directory by one listing, not by a lookup for each file. A flat directory of 100,000 files would then be one long step, so it needs a listing of a range of names.
-- Buffer the state's index of permanodes, which costs one random page for each file.
+## Deferred permanode keys
+
+On eight reserved cores the transfer took 13.4 and 12.9 s, against 17.8 s for 0.2.0. Timers showed the receiver's engine busy throughout: 28% observing, 23% committing its state, 20% planning and 17% renaming. The author's was busy for 78% of that time.
+
+The state's index of permanodes cost one random page for each file. The newest 8,192 keys now stay in memory, and are written together.
+
+| One run each; the host withheld 43% of the CPU time | Commits: author; receiver | The transfer |
+| --- | --- | --- |
+| Before | 7.0 s; 8.6 s | 39.9 s |
+| After | 3.7 s; 5.7 s | 37.4 s |
+
+Without that loss of CPU time, one run took 13.0 s, which is no gain. That build also had half an hour of other changes. Both peers need 60 CPU s, or 7.5 s of eight cores, and the engines' profiles are flat.
 
 ## One edit
 
