@@ -127,6 +127,18 @@ The new rule replaces that test. The simulated crew's footage takes 1.30 to 1.62
 
 **Wrong guess: hosts' copies compete with footage on slow downlinks.** In 29 such households they were 0 to 8 MB of about 150, with one exception of 24, so a household's devices still do not coordinate priorities.
 
+## Moves among equally slow sources
+
+Three runs of `cooperative` shared eight cores whose host withheld up to half of the time, so every path was slow. None converged within 200 s. In seed 1, a chunk took 17 s, and 250 requests were canceled for every 140 that were answered.
+Four in five cancels were moves. Each idle source looked faster than the sending one, since only its announced rate was known, and that held for the source that had just lost the request too.
+The same fault failed `TestLastPartsLeaveSeveralSlowSources` in about one run of ten: its parts circled among the slow sources, and never reached the fast one.
+
+| Estimate for a source without a measured rate | That test | Cancels for 16 MiB from eight sources at 40 kB/s; five simulated runs |
+| --- | --- | --- |
+| Its announced rate | Fails 3 of 26 | 26-44 |
+| At most the mean rate of this device's recent replies, the moved ones included | Fails 2 of 6 | Not run |
+| At most that of the completed ones, and a moved reply measures its own source (chosen) | Passes 100 of 100 | 4-6 |
+
 ## A household with three keepers
 
 It forwarded 1.37 copies (T33). Each of its devices has its own neighbors, so three times as many keepers ask that uplink. Slots for each household would not help, since it is full either way.

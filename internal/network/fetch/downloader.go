@@ -42,8 +42,10 @@ type Downloader struct {
 	// overdueTimes holds when sources were last overdue, from which stallBackoffs is derived.
 	overdueTimes  map[overdueKey]time.Time
 	stallBackoffs map[transport.Class]int
-	retry         retryState
-	overload      overloadState
+	// replyRate is the decaying geometric mean of the rates of replies on slow links, in bytes per second.
+	replyRate float64
+	retry     retryState
+	overload  overloadState
 	// bufferedBytes counts content that is requested and not yet durable.
 	bufferedBytes int
 	// reservations holds the call that is fetching each blob of a large tree.

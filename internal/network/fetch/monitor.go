@@ -190,13 +190,21 @@ func (c *call) gainsFromMove(requested *unit, h *holder) bool {
 	}
 	duration := other.estimateDuration(current, c.size)
 	if other.link.IsSlow() {
-		duration = max(duration, time.Duration(c.size)*time.Second/time.Duration(q.getDownloadRate(q.Self)))
+		maxRate := float64(q.getDownloadRate(q.Self))
+		if !other.isMeasured() && q.replyRate > 0 {
+			maxRate = min(maxRate, q.replyRate) // If all replies are slow, its announced rate says little.
+		}
+		duration = max(duration, time.Duration(float64(c.size)/maxRate*float64(time.Second)))
 	}
 	remaining := time.Duration(float64(elapsed) * min((1-progress)/progress, 100))
 	return min(elapsed, remaining) > 2*duration+minGain
 }
 
 func (c *call) moveUnitsLocked() {
+	if s := c.source; !c.isOverdue && c.request.partIndex != noPart { // Otherwise its announced rate would attract the next move.
+		_, offset := s.link.Stats()
+		s.deliveredBytes, s.deliverySeconds, s.lastReplyTime = float64(offset-c.startOffset+1), time.Since(c.sendTime).Seconds(), time.Now()
+	}
 	for _, requested := range c.units {
 		requested.slowSource = c.source
 		if len(c.units) == 1 {

@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -101,6 +103,9 @@ func (s *source) recordDeliveryLocked(byteCount int, sendTime time.Time) {
 	duration := min(time.Since(sendTime), time.Since(s.lastReplyTime))
 	if !s.isMeasured() {
 		s.deliveredBytes, s.deliverySeconds = 0, 0
+	}
+	if q := s.downloader; s.link.IsSlow() && duration > 0 {
+		q.replyRate = math.Sqrt(cmp.Or(q.replyRate, assumedUploadRate) * float64(byteCount) / duration.Seconds())
 	}
 	s.lastReplyTime, s.lastReplySize = time.Now(), byteCount
 	s.deliveredBytes = s.deliveredBytes*decay + float64(byteCount)

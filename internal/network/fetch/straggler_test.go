@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,5 +40,29 @@ func TestSeededPartLeavesAFirstHopWithAFullDownlink(t *testing.T) {
 		author.PutFile(project, "clip", testutil.GenerateBytes(1, 4<<20))
 		mesh.Advance(time.Second)
 		mesh.WaitUntil(9*time.Second, "the other keeper has the clip", func() bool { return keeper.Content.CountMissing(project) == 0 })
+	})
+}
+
+// Every idle source announces a high rate, so each looks better than the one that is sending.
+func TestRepliesStayOnEquallySlowSources(t *testing.T) {
+	const typeCancel, pathRate, clipCount = 0x13, 40_000, 4
+	simtest.Run(t, 9, func(t *testing.T, mesh *simtest.Mesh) {
+		keeper, sources, project := mesh.Nodes[0], mesh.Nodes[1:], mesh.CreateProject("film")
+		var cancelCount atomic.Int64
+		for _, slow := range sources {
+			mesh.SetConditions(slow, keeper, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: pathRate})
+			mesh.SetConditions(keeper, slow, simtest.Conditions{Delay: simtest.DefaultDelay, Filter: func(message []byte) []byte {
+				if message[0] == typeCancel {
+					cancelCount.Add(1)
+				}
+				return message
+			}})
+		}
+		for index := range clipCount {
+			sources[0].PutFile(project, "clip", testutil.GenerateBytes(index, 4<<20))
+			mesh.Advance(5 * time.Second)
+			mesh.WaitUntil(5*time.Minute, "the keeper has the clip", func() bool { return keeper.Content.CountMissing(project) == 0 })
+		}
+		requireAtMost(t, "canceled requests", 16, cancelCount.Load())
 	})
 }
