@@ -19,6 +19,8 @@ type distantLink struct {
 
 func (l distantLink) RoundTrip() time.Duration { return l.roundTrip }
 
+func (l distantLink) IsSlow() bool { return true }
+
 func TestNextChunkIsRequestedEarlyOnlyIfTheSourceWouldIdleLong(t *testing.T) {
 	const chunkSize = 3 << 20
 	for name, test := range map[string]struct {
