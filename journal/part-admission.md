@@ -125,6 +125,8 @@ One run of 600 peers with a document of 1 to 3 MB every 2 s, for 90 s and before
 The test for a lone source had counted only this device's requests, not pushes or the household's other devices, and the estimate for the other source had ignored this device's downlink.
 The new rule replaces that test. The simulated crew's footage takes 1.30 to 1.62 times its limit with it, and took 1.40 to 1.63 (six runs each).
 
+A second run with these two changes, among many others, had a p99 of 3.2 s for reads, and of 14 s for documents.
+
 **Wrong guess: hosts' copies compete with footage on slow downlinks.** In 29 such households they were 0 to 8 MB of about 150, with one exception of 24, so a household's devices still do not coordinate priorities.
 
 ## Moves among equally slow sources
@@ -154,7 +156,7 @@ The real runs went side by side in pairs, with equal times. The machine's host w
 
 ## The package's size
 
-It has about 6,350 lines without the push tree, where the aim was 5,700 with it. The tool for duplicates finds no repeated logic in it. I switched off the three smallest rules that slots by clip might have made needless:
+It has about 6,500 lines without the push tree, where the aim was 5,700 with it. The tool for duplicates finds no repeated logic in it. I switched off the three smallest rules that slots by clip might have made needless:
 
 | Without | Lines | A small clip behind two large ones, over its own upload time; four simulated runs |
 | --- | --- | --- |
@@ -167,5 +169,6 @@ So they stay. The other mechanisms have a measured gain here or in [the schedule
 
 ## What is next
 
+- `cooperative`, T14 and T15 need runs on an idle machine with these changes. At a load average of 850 and 38% stolen CPU time, T14 did not converge within 90 s with them, without them, or with release 0.2.0.
 - The two limits on searches in `retry.go`, for many authors and for late edits, could become one. Both were tested only in simulated time, which has no processor limit.
 - A read still fetches a clip beside a keeper on its LAN.
