@@ -31,6 +31,28 @@ func (d *device) abortWrite(content string) {
 	testutil.RequireNoError(d.t, errors.Join(err, writer.Flush(d.t.Context())))
 }
 
+func TestPurgeErasesAStateOfItsFileThatNeverBecameAVersion(t *testing.T) {
+	for name, restarts := range map[string]bool{"Running": false, "Restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			_, devices := startMesh(t, 1)
+			d := devices[0]
+			if !restarts {
+				d.endDelay()
+			}
+			d.abortWrite(generateClip(1))
+			requireStored(generateClip(1), d)
+			d.WriteFile("film/secret", generateClip(2))
+			id := d.purgePath("film/secret").ID
+			if restarts {
+				finishPurge(id, d)
+			} else {
+				d.waitForState(id, apitype.PurgeDeleted, "")
+			}
+			requireErased(generateClip(1), d)
+		})
+	}
+}
+
 func TestPurgeErasesOrphansWhileAFileThatWasNeverStoredIsUnavailable(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	author, d, witness := devices[0], mesh.addDevice(apitype.ModeFollow, false), mesh.addDevice(apitype.ModeFollow, false)

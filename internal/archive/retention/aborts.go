@@ -23,6 +23,7 @@ var noAbortsKey = encodeErasureKey(claim.ProjectID{}, erasureNoAborts, nil)
 type abortState struct {
 	abortCount      atomic.Uint64
 	openWriterCount atomic.Int64
+	hasAbortedWrite atomic.Bool
 	// sweptOnce and sweptTwice are the results of getAbortEpoch before the last two complete sweeps. One has false positives.
 	sweptOnce, sweptTwice atomic.Uint64
 }
@@ -36,12 +37,22 @@ func (p *Policy) getAbortEpoch() uint64 {
 
 func (p *Policy) hasUnsweptAbort() bool { return p.getAbortEpoch() != p.aborts.sweptTwice.Load() }
 
+// requestSweepAfterAbortedWrite sets orphanKey if a write may have left chunks that no version leads to. They can be
+// those of a purged file, which a program changed while a folder or the drive was storing it.
+func (p *Policy) requestSweepAfterAbortedWrite() error {
+	if !p.aborts.hasAbortedWrite.Load() || !p.hasUnsweptAbort() || p.options.Store.IsReadOnly() {
+		return nil
+	}
+	return p.index.Set(orphanKey, nil, pebble.NoSync)
+}
+
 // BeginWrite implements completeness.Policy.
 func (p *Policy) BeginWrite() (endWrite func(isAborted bool)) {
 	p.aborts.openWriterCount.Add(1)
 	var hasEnded atomic.Bool
 	return func(isAborted bool) {
 		if isAborted {
+			p.aborts.hasAbortedWrite.Store(true)
 			p.aborts.abortCount.Add(1)
 		}
 		if !hasEnded.Swap(true) {
@@ -72,7 +83,7 @@ func (p *Policy) loadAborts(report store.RecoveryReport) error {
 func (p *Policy) saveAborts() error {
 	state := p.encodeStoreState(p.options.Store.LossEpoch()) // A later write or loss makes it invalid.
 	if p.aborts.openWriterCount.Load() > 0 || p.hasUnsweptAbort() || p.options.Store.IsReadOnly() {
-		return nil
+		return p.requestSweepAfterAbortedWrite()
 	}
 	return p.index.Set(noAbortsKey, state, pebble.NoSync)
 }

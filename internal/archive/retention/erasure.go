@@ -167,7 +167,7 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSwee
 			return errors.Join(err, requestErr)
 		})
 	})
-	if err != nil {
+	if err := errors.Join(err, s.requestSweepAfterAbortedWrite()); err != nil {
 		return false, err
 	}
 	if err := cmp.Or(s.collector.freeErased(ctx, s.store.ForProject(erasure.Project), candidates, erasure.Check), checkDisks()); err != nil {

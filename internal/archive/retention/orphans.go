@@ -16,7 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// orphanKey is present from an eviction or a host's release until the next sweep of the store. Those remove parents first, so an
+// orphanKey is present from an eviction, a host's release or an aborted write until the next sweep. The first two remove parents first, so an
 // erasure cannot reach the chunks that they leave, for example after an interruption.
 var orphanKey = encodeErasureKey(claim.ProjectID{}, erasureOrphans, nil)
 
