@@ -101,7 +101,7 @@ func (h *logHistory) storeSample(step int) {
 	switch method {
 	case "import":
 		h.importPair(sample, databaseTime, logTime)
-		h.checkImage("import", sample.image, h.checkRead(path, ""))
+		h.requireImage("import", sample.image)
 	case "database first":
 		h.putFile(path, sample.database, databaseTime, isConcurrent)
 		h.putFile(path+"-wal", sample.log, logTime, isConcurrent)
@@ -116,7 +116,11 @@ func (h *logHistory) storeSample(step int) {
 	case "put":
 		source := filepath.Join(createLocalTree(h.t, h.t.TempDir(), map[string]string{"backup.db": sample.database}), "backup.db")
 		testutil.RequireNoError(h.t, os.Chtimes(source, backupTime, backupTime))
-		h.runCommand("put", source, path)
+		// A put deletes only the listed log, whose conflict copy then takes its name.
+		hasSecondLog := slices.ContainsFunc(h.runner.listConflicts(), func(conflict apitype.Conflict) bool { return conflict.RealPath == path+"-wal" })
+		if h.runCommand("put", source, path); !hasSecondLog {
+			h.requireImage("put", sample.database)
+		}
 	case "mv":
 		h.putFile(h.directory+"-backup.db", sample.database, backupTime, false)
 		h.runCommand("mv", h.directory+"-backup.db", path)
@@ -185,6 +189,15 @@ func (h *logHistory) checkRead(path, version string) string {
 		h.checkImage(fmt.Sprintf("read of %s with the version %.8q", path, version), string(stored), string(image))
 	}
 	return string(stored)
+}
+
+// requireImage allows no refusal, because the save that request names must leave no log beside the database.
+func (h *logHistory) requireImage(request, expected string) {
+	actual, err := h.runner.server.Client.ReadFile(h.t.Context(), h.getPath(), client.ReadOptions{Sidecars: apitype.SidecarsApply})
+	if err != nil {
+		h.t.Fatalf("read after %s: %v\n%s", request, err, strings.Join(h.steps, "\n"))
+	}
+	h.checkImage(request, expected, string(actual))
 }
 
 func (h *logHistory) checkImage(request, expected, actual string) {
