@@ -105,6 +105,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		DescribeDevice: p.formatMemberDevice, CheckWriteAccess: p.catalog.CheckWriteAccess,
 		Forwarder: p.forwarding,
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
+		MayWrite:  p.catalog.MayWrite,
 		ListProjects: func() (ids []claim.ProjectID) {
 			for _, project := range p.catalog.ListProjects() {
 				ids = append(ids, project.ID)

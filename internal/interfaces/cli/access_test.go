@@ -218,3 +218,25 @@ func TestGrantEndsByTheClockOfTheServingDevice(t *testing.T) {
 	testutil.RequireContains(t, admin.requireSuccess("project", "access", "film"), "none")
 	guest.requireNoMarker(marker)
 }
+
+func TestLockHasNoEffectWhileItsHolderCannotWrite(t *testing.T) {
+	for name, restriction := range map[string][]string{"no access": {"revoke", "film", "mia", "--yes"}, "reader": {"grant", "film", "mia", "--read-only"}} {
+		t.Run(name, func(t *testing.T) {
+			runners := startMembers(t, peer.InviteOptions{MemberName: "mia"})
+			admin, mia := runners[0], runners[1]
+			admin.requireSuccess("project", "create", "film", "--private")
+			admin.putText("film/cut", "first")
+			admin.requireSuccess("project", "grant", "film", "mia")
+			mia.waitForRole("film", apitype.RoleWrite)
+			mia.requireSuccess("project", "keep", "film")
+			mia.waitForOutput("first", "cat", "film/cut")
+			mia.waitForOutput("Locked", "lock", "film/cut")
+			admin.waitForOutput("film/cut", "locks")
+
+			admin.requireSuccess(append([]string{"project"}, restriction...)...)
+			admin.requireOutput("", "locks")
+			admin.putText("film/cut", "second")
+			admin.requireOutput("second", "cat", "film/cut")
+		})
+	}
+}

@@ -51,6 +51,11 @@ func (c *Catalog) CheckOwnRole(id claim.ProjectID, neededRole Role) error {
 // CheckWriteAccess refuses, with errcode.Forbidden, unless this device may change a project.
 func (c *Catalog) CheckWriteAccess(id claim.ProjectID) error { return c.CheckOwnRole(id, RoleWrite) }
 
+// MayWrite reports whether the role of a device lets it change a project.
+func (c *Catalog) MayWrite(device claim.DeviceID, id claim.ProjectID) bool {
+	return c.GetRole(device, id) == RoleWrite
+}
+
 // GetRole returns the role of a device in a project, whether or not the device is revoked.
 func (c *Catalog) GetRole(device claim.DeviceID, id claim.ProjectID) Role {
 	c.mutex.RLock()

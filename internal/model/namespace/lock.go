@@ -49,11 +49,12 @@ func SelectLock(claims []LockClaim) *Lock {
 	return lock
 }
 
-// listLockClaims omits the claims of revoked devices.
+// listLockClaims omits the claims of devices that are revoked or lack write access, and so cannot end them.
 func (r *resolver) listLockClaims(permanodes ...blob.Ref) (claims []LockClaim) {
+	mayWrite := r.namespace.options.MayWrite
 	for _, permanode := range permanodes {
 		for _, head := range r.view.ListLockHeads(permanode) {
-			if !r.namespace.isRevoked(head.Author) {
+			if !r.namespace.isRevoked(head.Author) && (mayWrite == nil || mayWrite(head.Author, r.project)) {
 				claims = append(claims, LockClaim{
 					Rank: head.Rank, Holder: head.Author, WriteTime: head.WriteTime, IsConfirmed: claim.IsLockConfirmed(head.Value),
 				})

@@ -67,6 +67,8 @@ type Options struct {
 	Forwarder Forwarder
 	// IsRevoked, if set, reports whether a device is no longer a member.
 	IsRevoked func(claim.DeviceID) bool
+	// MayWrite, if set, reports whether a device has write access to a project now.
+	MayWrite func(claim.DeviceID, claim.ProjectID) bool
 	// DescribeDevice names a device and its member in an error message.
 	DescribeDevice func(claim.DeviceID) string
 	// ListAccomplices, if set, returns the devices whose changes are conflicts until they have been reverted.
