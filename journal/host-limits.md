@@ -112,11 +112,23 @@ That is no figure of the product: in the eight minutes on reserved cores, the VM
 I ended the run because the disk was filling up, so the restart and the purge are unmeasured at this size. The last figures are those of 2 million files on tmpfs, in [the earlier entry](host-costs.md#a-backlog).
 
 T44 was not run at 10 million files, which need 200 GB of disk. This machine had 25 GB, so the earlier run with 2 million stays the largest.
+With groups of 12 and 200,000 files, a host's share of the claims was 19% in the median and at most 34%. `health` took 0.4 s, and each file had 3.00 copies after the loss of a host.
 
 ## An upgrade
 
 20 hosts of 0.2.0 held 900 copies of 300 evicted files, and all 22 devices were upgraded in random order. Each host then had exactly the same files, and none had received content.
 With 17 hosts and the author killed, a new follower read all 118 files that the other three had, the slowest in 0.12 s. A first attempt on one disk showed [a loop of handoffs](bugs/bug-host-on-shared-disk-repeats-a-handoff.md).
+
+## New seeds
+
+Each ran for 15 s, from 640001 and 650001, on five successive builds. Every fifth had 40 peers, which gives `pool` a project of 24 hosts. `mixed` has four hosts in a project.
+
+| | 20 peers | 40 peers | Failures |
+| --- | --- | --- | --- |
+| `pool` | 82 of 82 | 22 of 23 | 650075: [a stalled repair](bugs/bug-hosts-leave-a-repair-to-each-other.md) |
+| `mixed` | 80 of 83 | 18 of 20 | 640045 and 640075: [a save on the drive](bugs/bug-drive-save-replaces-unread-file-after-writable-open.md). 640076, 640081 and 640086 are [open](open-leads.md). |
+
+The last build has both fixes. It ran only 11 new seeds of `pool`, 8 of `mixed`, and those three again, all without a violation.
 
 ## Figures of 0.2.0 that were not repeated
 
