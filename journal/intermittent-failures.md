@@ -147,6 +147,9 @@ runs 4 packages at once instead of 32, and compiles the release's other architec
 | `TestUploadIntoADeletedDirectoryFailsAndCanBeDismissed` | 1 | Presumably it dismissed the placeholder, which the list still showed in place of the upload. | It waits for the upload's row. |
 | `TestForwardedAnswersAreLabelled` | 0 | It needed one of 10 catch-ups to last longer than 50 ms. | It stalls the catch-up, and then checks the answers while that finishes. |
 
-Not changed: eight tests exceeded a timeout of 1 to 5 minutes once each, in runs that were about 20 times slower than usual. In such a run,
+Not changed: nine tests exceeded a timeout once each, in runs that were 10 to 30 times slower than usual. In such a run,
 `TestManyClipsHaveOneProgressAndAListThatKeepsItsScrollPosition` lost its scroll position, presumably because a poll exceeded its 4 s and
 the page replaced the list by a notice.
+
+No run of the whole suite passed in this sweep. Of five, one was aborted, three lost packages to a trimmed build cache, and the last took
+37 minutes and had five failures, four of them timeouts. The adapters for NFS and cgofuse passed in all four of their runs.
