@@ -27,8 +27,6 @@ const (
 type Streams struct {
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
-	// OwnsProcess lets the command limit the threads of the whole process.
-	OwnsProcess bool
 }
 
 // Run executes the command line arguments, which omit the program name, and returns the exit code.

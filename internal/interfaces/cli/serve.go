@@ -46,9 +46,6 @@ func newServeCommand(app *application) *cobra.Command {
 		Short: "Run the peer in the foreground until it is interrupted",
 		Args:  requireNoArguments,
 		RunE: app.runInDirectory(func(ctx context.Context, directory string, _ []string) error {
-			if app.OwnsProcess {
-				go limitThreadsUnderOverload(ctx)
-			}
 			return runPeer(ctx, directory, slog.New(slog.NewTextHandler(service.NewLogWriter(directory, app.Stderr), &slog.HandlerOptions{Level: logLevel})))
 		}),
 	}
