@@ -28,3 +28,16 @@ func (s *Selector) CountSkipped(project claim.ProjectID) (count int) {
 	}
 	return count
 }
+
+// IsSpareNeighbor reports whether the project has spare rings, and the other rings reach the device without this link.
+// A hub is never spare, since no ring of the other devices leads to it.
+func (s *Selector) IsSpareNeighbor(neighbor Neighbor) (isSpare bool) {
+	for _, ring := range s.rings[neighbor.Project] {
+		if ring.isSpare {
+			isSpare = true
+		} else if index := ring.findFirstConnected(); index < len(ring.successors) && ring.successors[index].device == neighbor.Device {
+			return false
+		}
+	}
+	return isSpare && !s.getCandidate(neighbor.Device).isHub
+}

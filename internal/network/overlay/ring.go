@@ -38,10 +38,14 @@ type Group struct {
 // minDirectCount is the number of delegates that always select a neighbor among the devices of their group.
 const minDirectCount = 3
 
+// In a group of at least minSpareRingSize other devices, the rings after the first are spare.
+const minSpareRingSize = 32
+
 // ring is the other devices of one group, in clockwise order from the local device.
 type ring struct {
 	project    claim.ProjectID
 	successors []*candidate
+	isSpare    bool
 }
 
 // RemoveProject removes the groups of project.
@@ -68,7 +72,8 @@ func (s *Selector) SetGroups(groups []Group) {
 			if len(group.Delegates) > 0 && len(successors) > 0 {
 				successors = append(s.listLaterDelegates(group.Delegates), successors...)
 			}
-			s.rings[group.Project] = append(s.rings[group.Project], s.separateHubs(ring{project: group.Project, successors: successors}, ringIndex, group.NeedsOneNeighbor)...)
+			whole := ring{project: group.Project, successors: successors, isSpare: ringIndex > 0 && len(members) >= minSpareRingSize}
+			s.rings[group.Project] = append(s.rings[group.Project], s.separateHubs(whole, ringIndex, group.NeedsOneNeighbor)...)
 			if group.NeedsOneNeighbor {
 				break
 			}

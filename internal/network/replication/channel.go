@@ -39,6 +39,8 @@ type channel struct {
 	cleanExchangeTime, ownExchangeTime time.Time
 	// wasRemoteReady is whether the remote was ready in that exchange.
 	wasRemoteReady bool
+	// floodExpiry is until when the channel is not spare.
+	floodExpiry time.Time
 }
 
 // findSharedProjectLocked returns nil unless this device subscribes to the project and both sides have access to it.

@@ -81,6 +81,7 @@ type Engine struct {
 	remoteAccess       map[claim.DeviceID]remoteAccess
 	recent             recentClaims
 	silence            silenceDetector
+	lateAnnouncements  lateAnnouncements
 	// catalogSyncTime is when the catalog last became ready through a neighbor.
 	catalogSyncTime time.Time
 	// hasUnreconciledDevices is set if the catalog's wait has not had an exchange with every other device.
@@ -100,6 +101,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.processorProbe, e.afterCommit = batching.NewProcessorProbe(), e.group.NewQueue()
 	e.silence = silenceDetector{engine: e, pings: map[*session]*ping{}}
+	e.lateAnnouncements.engine = e
 	e.outbox.queues = map[claim.ProjectID]pushQueues[*claim.Claim]{}
 	if err := e.detectOldStore(); err != nil {
 		return nil, err

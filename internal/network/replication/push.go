@@ -56,8 +56,10 @@ func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
 // pushClaimsLocked sends verified claims to every neighbor that is not known to have them.
 func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 	isEager := measureClaims(batch) <= maxEagerBytes+fetch.MaxInlineSize
+	var spareChannels []*channel
 	if isEager {
-		p.pushOnTreeLocked(batch)
+		spareChannels = p.listSpareChannelsLocked(batch)
+		p.pushOnTreeLocked(batch, len(spareChannels) > 0)
 	}
 	unknown := make([]*inboundClaim, 0, len(batch))
 	p.announceImportsLocked(batch)
@@ -73,6 +75,9 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 			channel.addToHostBatchLocked(unknown)
 		case !isEager || channel.isAnnouncedLocked(unknown[0]):
 			channel.announceEntries(unknown)
+		case slices.Contains(spareChannels, channel):
+			channel.session.engine.lateAnnouncements.addClaimsLocked(channel, unknown)
+			continue
 		default:
 			channel.session.sendLiveClaims(unknown)
 		}
@@ -83,8 +88,9 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 }
 
 // pushOnTreeLocked sends the claims of live edits on the edges of the push tree that have no channel. The tree has fewer
-// and faster hops than the rings, and a keeper stores a pushed body only once it has the claim.
-func (p *project) pushOnTreeLocked(batch []*inboundClaim) {
+// and faster hops than the rings, and a keeper stores a pushed body only once it has the claim. With replacesFlood, it
+// also sends the claims that have no content.
+func (p *project) pushOnTreeLocked(batch []*inboundClaim, replacesFlood bool) {
 	var sender claim.DeviceID
 	if len(batch) == 1 && batch[0].sender != nil { // A batch may have several senders, and then takes every path.
 		sender = batch[0].sender.session.link.Remote()
@@ -94,7 +100,8 @@ func (p *project) pushOnTreeLocked(batch []*inboundClaim) {
 			continue
 		}
 		edits := slices.DeleteFunc(slices.Clone(batch), func(entry *inboundClaim) bool {
-			return !entry.isLiveEdit() || slices.ContainsFunc(entry.holders, func(holder *channel) bool { return holder.session == s })
+			isKnown := slices.ContainsFunc(entry.holders, func(holder *channel) bool { return holder.session == s })
+			return isKnown || (!replacesFlood && !entry.isLiveEdit())
 		})
 		if len(edits) > 0 && s.link.QueuedBytes(transport.ClassControl) <= maxPushBacklog {
 			s.sendLiveClaims(edits)
@@ -148,13 +155,15 @@ func (p *project) announceImportsLocked(batch []*inboundClaim) {
 	}
 }
 
-func (c *channel) announceEntries(entries []*inboundClaim) {
+func listRanks(entries []*inboundClaim) []claim.Rank {
 	ranks := make([]claim.Rank, len(entries))
 	for index, entry := range entries {
 		ranks[index] = entry.rank
 	}
-	c.announceRanks(ranks)
+	return ranks
 }
+
+func (c *channel) announceEntries(entries []*inboundClaim) { c.announceRanks(listRanks(entries)) }
 
 func (c *channel) announceRanks(ranks []claim.Rank) {
 	for part := range slices.Chunk(ranks, maxListLength) {

@@ -29,6 +29,9 @@ func (s *session) handleClaimRequest(decoder *codec.Decoder) error {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
 	if subscribed := s.findSharedProjectLocked(id); subscribed != nil {
+		if current := s.channels[id]; current != nil {
+			current.floodExpiry = time.Now().Add(floodDuration)
+		}
 		stream := s.getReplyStreamLocked(id)
 		s.submitToQueueLocked(stream.queue, 0, (1+len(refs))*blob.RefSize, func() error { return s.sendRequestedClaims(subscribed, stream, refs) })
 	}

@@ -89,6 +89,7 @@ func (d *silenceDetector) checkPings() {
 				sent.isSilent = true
 				d.engine.options.Logger.Debug("passing over a silent neighbor", "device", s.link.Remote())
 				d.engine.topology.setSilent(s.link.Remote(), true)
+				d.engine.lateAnnouncements.startFloodLocked()
 			}
 		}
 		nextCheck = timing.SelectEarliest(nextCheck, sent.deadline)
