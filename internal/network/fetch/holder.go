@@ -34,6 +34,8 @@ type holder struct {
 	isPreferred bool
 	// A source that seeds the tree withholds takenParts. It has already sent exportedParts.
 	takenParts, exportedParts partSet
+	// offerTime is when hasRoot was set.
+	offerTime time.Time
 	// delayEndTime is when the last offerDelayed ends.
 	delayEndTime time.Time
 }
@@ -194,6 +196,9 @@ func (s *source) handleOffer(watchID uint64, received offer) {
 	d := h.download
 	switch received.kind {
 	case offerParts, offerComplete:
+		if !h.hasRoot {
+			h.offerTime = time.Now()
+		}
 		h.hasRoot, h.isComplete = true, h.isComplete || received.kind == offerComplete
 		h.parts.addParts(received.partIndexes...)
 		h.markReadyLocked()

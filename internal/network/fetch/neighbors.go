@@ -97,8 +97,10 @@ func (d *download) startWatchesLocked() {
 
 func (d *download) needsWatchLocked(s *source) bool {
 	switch remote := s.link.Remote(); {
-	case d.isLimitedToParent():
-		return !d.excludesSource(s)
+	case d.isLimitedToParent(): // The offers of the preferred sources show whether a parent outside the LAN is behind.
+		parent := d.project.findSource(d.parentSource)
+		isCompared := parent != nil && parent.link.IsSlow() && slices.Contains(d.downloader.listPreferredLocked(d.project), s)
+		return isCompared || !d.excludesSource(s)
 	case d.hasWideWatches || d.wasDropped || d.getPriority() == priorityRead:
 		return true
 	case d.getNearbyOnlyDuration() > 0:

@@ -19,6 +19,8 @@ const (
 	// downlink, and once it has not offered an edit for parentOfferTimeout.
 	parentIdleTimeout, congestedIdleTimeout = 4 * time.Second, 15 * time.Second
 	parentOfferTimeout                      = 2 * time.Minute
+	// It is also bypassed if it lacks an edit that another fast keeper has offered for parentLagTimeout and two round trips.
+	parentLagTimeout = 300 * time.Millisecond
 )
 
 // overloadState is guarded by Downloader.mutex.
@@ -97,7 +99,7 @@ func (d *download) selectParentSourceLocked() (none claim.DeviceID) {
 func (d *download) isExpectedFrom(parent *source) bool {
 	age := time.Since(d.startTime)
 	hasOffered := slices.ContainsFunc(d.holders, func(h *holder) bool { return h.source == parent && h.hasRoot })
-	if !hasOffered && age >= parentOfferTimeout {
+	if !hasOffered && (age >= parentOfferTimeout || d.isOfferedAheadOf(parent)) {
 		return false
 	}
 	idleTime := min(age, parent.measureSilence(transport.ClassEdit))
@@ -105,6 +107,15 @@ func (d *download) isExpectedFrom(parent *source) bool {
 		idleTime = min(idleTime, parent.measureSilence(transport.ClassBulk))
 	}
 	return idleTime < parentIdleTimeout || (idleTime < congestedIdleTimeout && d.project.isDownlinkFull())
+}
+
+// isOfferedAheadOf reports whether a keeper that is about as fast as parent has had the tree for parentLagTimeout.
+func (d *download) isOfferedAheadOf(parent *source) bool {
+	q := d.downloader
+	return parent.link.IsSlow() && slices.ContainsFunc(d.holders, func(h *holder) bool {
+		isFast := fasterRatio*q.getUploadRate(h.source.link.Remote()) > q.getUploadRate(parent.link.Remote())
+		return h.hasRoot && isFast && time.Since(h.offerTime) >= parentLagTimeout+2*parent.link.RoundTrip()
+	})
 }
 
 func (p *projectState) isDownlinkFull() bool {
