@@ -1,6 +1,7 @@
 # Fewer messages and wake-ups on an overloaded machine
 
-**Neither change of this entry is in 0.3.0.** They came too late for a complete run of the scenario tests. The gains below are those of the experimental builds.
+The tree and one ring is in 0.3.0. The limit to one thread is not: it helps only where hundreds of peers share a machine, and came too late for the whole test suite.
+The commit "Run a light peer on one thread while the machine is overloaded" has it, and the next one removes it.
 
 ## Problem
 
