@@ -149,6 +149,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Scenarios at full size](scenario-sizes.md)
 - [Intermittent test failures](intermittent-failures.md)
 - [Independent audit](audit.md)
+- [The last check of the promises](last-promise-check.md)
 - [Thousands of seeds on overloaded machines](seed-sweep.md)
 - [Two failures with directory moves](directory-moves.md)
 - [Saves that were missing from folders](missing-saves.md)
