@@ -56,16 +56,17 @@ func listModeTests(file *ast.File) (functionNames []string) {
 func TestOnlyRetentionDecidesFromTheSubscriptionMode(t *testing.T) {
 	// These files tell keepers from followers for another purpose than choosing what this device fetches or frees.
 	purposes := map[string]string{
-		"api/projects.go":              "counts subscribers, and validates requests",
-		"api/verify.go":                "selects the projects to compare",
-		"catchup/subscriptions.go":     "validates a stored mode",
-		"cli/get.go":                   "selects how long a command waits",
-		"copies/summary.go":            "counts keepers",
-		"copies/replica_query.go":      "orders the devices to ask",
-		"peer/subscription_state.go":   "remembers subscriptions across a wipe",
-		"replication/groups.go":        "selects neighbors",
-		"replication/holder_search.go": "orders the devices to ask",
-		"replication/topology.go":      "selects neighbors",
+		"api/projects.go":               "counts subscribers, and validates requests",
+		"api/verify.go":                 "selects the projects to compare",
+		"catchup/subscriptions.go":      "validates a stored mode",
+		"cli/get.go":                    "selects how long a command waits",
+		"copies/summary.go":             "counts keepers",
+		"copies/replica_query.go":       "orders the devices to ask",
+		"peer/subscription_state.go":    "remembers subscriptions across a wipe",
+		"replication/groups.go":         "selects neighbors",
+		"replication/holder_search.go":  "orders the devices to ask",
+		"replication/spare_channels.go": "selects the neighbors to which claims are forwarded",
+		"replication/topology.go":       "selects neighbors",
 	}
 	testCount := 0
 	visitProductFiles(t, func(filePath string, file *ast.File) {
