@@ -51,7 +51,7 @@ A second version also watches the usual fast keepers, and bypasses a parent that
 | The same VMs and schedule, one run each | Half | 90% | 99% | Bytes for each useful one |
 | --- | --- | --- | --- | --- |
 | `4cc8d7cc` | 0.196 s | 0.81 s | 15 s | 1.41 |
-| With that bypass | 0.195 s | 0.63 s | 2.35 s | 1.32 |
+| With that bypass, which landed as `958ad979` | 0.195 s | 0.63 s | 2.35 s | 1.32 |
 
 The woken hub fetched far fewer copies in the second run, so part of the gain may be chance. Half of the remaining slowest 1% were in the household whose edits need 84% of its downlink. No simulated test has this case yet.
 

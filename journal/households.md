@@ -50,6 +50,7 @@ The steps differ in several commits and in their VMs, so a row gives the gain of
 | `fc1c3b69`* | No moves or early pulls behind a full downlink; one count of sources for a household | 0.157, 0.41, 1.04 | 0.38 | 45, 108 | 108, 172 | 167, 237 | 1.16; 1.11 | 13%, 45, 162 |
 | `fc1c3b69`*, seed 3 | | 0.166, 0.48, 0.98 | 0.16 | 34, open | 90, open | open | | 13%, 48, 193 |
 | About `487440c3`*, ended after 20 s | A lane of the store for edits | 0.136, 0.36, 0.95 | | 39, unknown | | | | 12%, 47, 225 |
+| `a64382d0` | An author's clips in order, fewer moves, no relays for reachable devices, the overload rule | **0.126, 0.33, 0.75** | 0.26 | 34, 90 | 99, 159 | 159, 199 | 1.12; 1.10 | 9%, 31, 176 |
 
 Why the last ones were last, in each:
 
@@ -72,6 +73,29 @@ Why the last ones were last, in each:
 10. **About `487440c3`.** Its files were lost, so the row has only the figures that had been noted. One peer crashed, which `0fec39d0` fixed. The tail was footage that did not yield to pushes in one 20 Mbit/s household (27%), a hub at 100% CPU, and broken trees.
 
 ## Where the time goes
+
+This is `a64382d0` with seed 1, one run without debug logs. Everything converged 197 s after the last restart. The checker found no violation in 6,290 mutations, 4,288 listings and 61,399 files.
+
+| Seconds | Half | 90% | 99% | Last | Limit |
+| --- | --- | --- | --- | --- | --- |
+| An edit, on each keeper (145,961 samples) | 0.126 | 0.33 | 0.75 | 2.35 | 0.04, 0.10, 0.15, 0.19 |
+| Its local save | Under 0.01 | 0.02 | 0.26 | 4.0 | |
+| It is on three hosts | 0.14 | 2.0 | 3.8 | 30 | |
+| A clip's first copy (137 clips) | 34 | 90 | 149 | 238 | 18, 47, 74, 80 |
+| It is on three hosts, from the first clip | 99 | 159 | 225 | 250 | 72, 121, 123, 125 |
+| A household has its footage (53) | 159 | 199 | 331 | 331 | 121, 123, 243, 243 |
+
+During the footage, the machines computed for 31% of the time, lost 6% to their hosts and were idle for 64%. Disks were 2% busy. The slow links were full 21% of the time upward and 31% downward.
+An edit spent 8% of its time in the save, 40% until its claim was applied, 20% until the first copy outside its household, 30% until the keeper's household had it, and 1% on the LAN.
+
+Why the last ones were last:
+
+- **Edits.** 85% of the slowest 1% were over 64 kB, and 90% came from a 20 Mbit/s uplink. In 54% the longest stage was the first copy, and in 19% the save. Half were in the project of all members, where one edit gives 400 samples. 30% involved a saturated machine; without those the p99 is 0.68 s.
+- **Households.** The eight that were furthest from their limit all have 20 Mbit/s. Three took 310 to 329 s where their limit, which leaves out the edits, is about 120; two of them also keep the busiest project. The run has no logs that would tell more.
+
+So the p99 is five times its limit, and the further aim of 0.3 s is missed. The model of the tree alone has 0.25 s.
+
+### An earlier run, hop by hop
 
 This is `fc1c3b69` with seed 1. Everything converged 247 s after the last restart.
 
