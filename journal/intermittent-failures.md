@@ -130,7 +130,7 @@ These failed once each at a load of 400 to 700.
 ## Third sweep
 
 The machine was again shared, at load averages of 400 to 1,000, and its host took 30 to 65% of the processor time. A first run with 24
-packages at once got 2.4 cores, and 13 packages exceeded 10 minutes: Linux gives each session one share (`sched_autogroup_enabled`),
+packages at once got 2.4 cores, and 15 packages exceeded 10 minutes: Linux gives each session one share (`sched_autogroup_enabled`),
 however many threads it has. Later runs used `go test -p 5 -exec "setsid -w"`.
 
 Peers have many timeouts of 0.2 to 4 s, so a test that is correct at any order of events can still fail from a delay alone. CI therefore
