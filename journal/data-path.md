@@ -81,6 +81,19 @@ The CPU time alone is 2.5, 5.0 and 2.6 s of eight cores, against goals of 2.5, 5
 Two ideas were rejected on paper. A boundary search with AVX-512 needs about 100 vector instructions for 64 bytes, which would save under 1 s. `sendfile` inside the tar stream would save up to 2 s, but the peer
 would read the pages after the CLI had checked that the file was unchanged.
 
+### Beside other programs
+
+`184bd233` got only single runs, while the host withheld 27 to 41% of the CPU time. They are up to four times slower than the runs above, and show little more than the order.
+
+| | pmesh | 0.2.0 | Others |
+| --- | --- | --- | --- |
+| `put`; `get` | 5.7 s; 5.6 s | | `cp` 2.5 s. Debian's restic failed with the script's options. |
+| `put` until a second peer has it | 8.2 s | 10.5 s | rsync without encryption 7.2 s; rclone 11.1 s |
+| Folder to folder | 14.5, 11.5 s | 13.1 s | Syncthing 2.0.15, 14.0 s |
+| `offload --copies 3` | 15.0 s | 16.5 s | |
+| 100,000 files, folder to folder | 51.0 s | 50.1 s | That rsync, 10.6 s |
+| One small edit, median of 40 | 36.5, 32.5 ms | 80.1 ms | Syncthing 99.4 ms |
+
 ## Memory of builds with cgo
 
 With cgo, Pebble allocates its cache with `malloc`, outside the Go runtime's limit, and glibc spreads it over many arenas. Three keepers received a million files of 300 bytes from one

@@ -83,6 +83,7 @@ kernel does not ask, and the mount answers a change that changes nothing from th
 | rclone | 22.9 | 23.2; 3.5 |
 
 A program that sets no owner or mode gains nothing. These times are mostly wake-ups of idle virtual cores: the first build took 218 s while the host withheld half of the CPU time.
+With about a third withheld, the second took 188 s and rclone 79 s, so the drive's extra process still costs much on such a host.
 
 Two designs were rejected on paper, because each gives up a guarantee. An absent name from a cached listing would hide a file that `put` has just saved. A write that returns before the peer has it would be lost in a kill of the mount.
 Storing a clip while it is written cannot bring `cp` and its publication within twice the time of `put`: `cp` and the delay of 1 s alone exceed that.

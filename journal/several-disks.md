@@ -34,6 +34,8 @@ the disks away for the next start in two thirds of them.
 `internal/tools/scenario` runs a peer with four ext4 loop devices under load, and unmounts, freezes, fills, swaps and shuts down a disk, while it runs and across a restart. `PMESH_TEST_FULL_SIZE=1` does that to each disk in turn. The default covers two disks for each fault.
 Hung reads are simulated, because a frozen file system blocks only writes. No rotational disk was available: a test checks the order of the sequential queue, and its gain is not measured.
 
+On `184bd233` that test passed at full size, and so did 20 new seeds of a load with kills, power cuts, full disks and lost indexes. That load has one disk for each peer.
+
 ## Freeing while a disk is offline
 
 The device still frees nothing then. A safe eviction from the other disks was designed and not built, because each of its three parts can lose the last copy of a chunk:
