@@ -97,7 +97,7 @@ Without it, five keepers that restarted without their recent devices took 8.0 s 
 
 | Benchmark, with CUBIC | Before | After | Another run after |
 | --- | --- | --- | --- |
-| `link-queue` | 45%, 95 ms | 40%, 156 ms | 34%, 96 ms |
+| `link-queue`, twice | 45%, 95 ms; 39%, 103 ms | 40%, 156 ms; 43%, 101 ms | 34%, 96 ms |
 | `link-jitter`, twice | 79%, 91% | 80%, 82% | 0% |
 | `link-150ms` | 84% | 88% | 67% |
 | `link-600ms` | 85% | 82% | 31% |
