@@ -50,3 +50,24 @@ Its gain by itself is not separated from the noise: no pair of runs had the same
 - **`retagging`** stays below 1.3 s until the heal. Then the cores are full, the one writer's saves take over 6.7 ms, and its own queue is the whole p99. It costs 320 to 430 µs for each delivery beyond `shoot-week`, against a goal of 120.
 - **T29** took 36.5 s (profiled), 29.8 s, and 28.5 s with the thread limit. [The series](version-series.md) had brought it from 51 s. The keepers write 11 to 12 GB for 90,000 versions, in about 550 s of CPU time, which is 17 s of all cores.
   In the last third the cores mostly wait for the one disk, and the merge adds about 4 s. Only storing deltas, or putting versions off, could reach 20 s. On separate machines each keeper needs 2 s.
+
+## Final timings
+
+Seeds 1 to 3, alternately, with 1,000 peers for 12 s on a quiet host (at most 3 s of steal in a run). No run had a violation. 0.3.0 is `a64382d0`, and `1cbebc3` ran under its own `pmesh-cluster`.
+
+| | 0.3.0 | `8402b36` | 0.3.0 with both changes | `1cbebc3` |
+| --- | --- | --- | --- | --- |
+| `shoot-week`: p99, ms | 298; 390; 228 | 157; 168; 202 | 259; 287; 234 | 209; 230; 287 |
+| p50, ms | 19; 19; 18 | 17; 15; 16 | 21; 17; 18 | 21; 18; 19 |
+| Convergence, s | 2.7; 2.2; 3.8 | 1.2; 0.9; 1.0 | 3.7; 2.2; 2.9 | 2.8; 2.3; 2.1 |
+| CPU, s | 210; 209; 198 | 193; 182; 183 | 198; 189; 185 | 234; 203; 207 |
+| `three-way`: p99, ms | 995; 425; 504 | 1,384; 2,581; 1,876 | | |
+| Convergence of claims, s | 3.6; 3.3; 3.3 | 4.0; 3.8; 4.1 | | |
+| Convergence of content, s | 4.9; 4.9; 3.8 | 4.1; 3.9; 4.3 | | |
+| CPU, s | 245; 238; 235 | 260; 232; 254 | | |
+| `hot-folder`: p99, ms | 270; 360; 263 | 604; 586; 248 | | |
+| Convergence, s | 6.7; 7.6; 7.2 | 6.2; 6.2; 5.8 | | |
+| CPU, s | 474; 512; 494 | 441; 435; 432 | | |
+
+All meet T1 and T2, but **`shoot-week` is slower than on `8402b36`, and `hot-folder` converges later**. One earlier pair had shown the opposite for `hot-folder`.
+The two changes remove most of the added CPU time and not the added latency: the first second has a p99 of 233 to 460 ms with or without them, against 46 to 194. Its cause was not found; the cores are two thirds idle then, and no further files are created.
