@@ -53,9 +53,9 @@ Its gain by itself is not separated from the noise: no pair of runs had the same
 
 ## Final timings
 
-Seeds 1 to 3, alternately, with 1,000 peers for 12 s on a quiet host (at most 3 s of steal in a run). No run had a violation. 0.3.0 is `a64382d0`, and `1cbebc3` ran under its own `pmesh-cluster`.
+Seeds 1 to 3, alternately, with 1,000 peers for 12 s on a quiet host (at most 3 s of steal in a run). No run had a violation. `a64382d0` has neither change, and `1cbebc3` ran under its own `pmesh-cluster`.
 
-| | 0.3.0 | `8402b36` | 0.3.0 with both changes | `1cbebc3` |
+| | `a64382d0` | `8402b36` | With both changes | `1cbebc3` |
 | --- | --- | --- | --- | --- |
 | `shoot-week`: p99, ms | 298; 390; 228 | 157; 168; 202 | 259; 287; 234 | 209; 230; 287 |
 | p50, ms | 19; 19; 18 | 17; 15; 16 | 21; 17; 18 | 21; 18; 19 |
