@@ -100,6 +100,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Sixty peers on a mixed network](mixed-network.md)
 - [The main job at full size](households.md)
 - [The inputs and checks of each benchmark](benchmark-methods.md)
+- [The last figures of transfers and links](final-link-figures.md)
+- [Figures of earlier builds](earlier-figures.md)
 
 ## Transport
 

@@ -86,7 +86,7 @@ delaying the end of a file.
 
 ## On idle machines
 
-Three runs of commit `7ec6c07` on idle 8-core VMs gave the figures in [Performance](../docs/performance.md#shared-and-distant-links). The edits' p99
+Three runs of commit `7ec6c07` on idle 8-core VMs gave the figures in [Performance](earlier-figures.md#shared-and-distant-links). The edits' p99
 and the rate with 1% loss, both missed under load, were met there. The ping at 5 Mbit/s and the share beside a CUBIC upload were still missed.
 
 ## The ping at 5 Mbit/s

@@ -73,6 +73,6 @@ Their p99 is 0.7 to 2.0 s over all runs, with the worst on busy hosts. The limit
 
 ## The final runs
 
-[Performance](../docs/performance.md#saves-on-home-links) has the figures of `beb5d0c`, and for keepers with the backlog also of later commits up to `c0e5286`. The VMs were not idle: their hosts withheld 2 to 40% of their CPU time, and the three
+[Performance](earlier-figures.md#saves-on-home-links) has the figures of `beb5d0c`, and for keepers with the backlog also of later commits up to `c0e5286`. The VMs were not idle: their hosts withheld 2 to 40% of their CPU time, and the three
 runs above 1 s were on one VM, two of them with the most withheld. On separate machines a throwaway script saved the files, and compared the SHA-256 of each arrival. Syncthing's trial finished in 4 of 11 attempts.
 In three a device never got another's index at the start, in one the scan hung, and three were ended unexamined. Three fault workloads with 12 peers on slow uplinks had no violation.

@@ -19,5 +19,6 @@ Afterwards every store and folder had to have exactly the acknowledged files, ab
 | Build | Seeds | Passed | Convergence after the last write |
 | --- | --- | --- | --- |
 | `f9325908` | 1 to 20 | 20 | 1 to 8 s, and 12 to 24 s in three runs at a load average of 500 |
+| `f696006e` | 21 to 26 | 6 | 1 to 5 s |
 
 The README's commands also ran on a clean clone of `28ba4fe1`, with two devices in network namespaces and `serve` in place of the service.
