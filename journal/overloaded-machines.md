@@ -71,3 +71,6 @@ Seeds 1 to 3, alternately, with 1,000 peers for 12 s on a quiet host (at most 3 
 
 All meet T1 and T2, but **`shoot-week` is slower than on `8402b36`, and `hot-folder` converges later**. One earlier pair had shown the opposite for `hot-folder`.
 The two changes remove most of the added CPU time and not the added latency: the first second has a p99 of 233 to 460 ms with or without them, against 46 to 194. Its cause was not found; the cores are two thirds idle then, and no further files are created.
+
+The released code (`f669eb2a`, with the tree and one ring) then ran seed 1 once, on another VM, without a violation. `shoot-week` had a p99 of 333 ms and 211 s of CPU time, against 171 ms and 201 s on `8402b36`.
+`three-way` had 834 ms and converged in 4.3 s. `hot-folder` had 381 ms and converged in 8.2 s, with 520 s of CPU time. So this run does not repeat that change's gain in CPU time.
