@@ -195,6 +195,25 @@ Each ran once, on builds from `201ef55e` to `8e93e0cd`, with 60 peers for 30 s o
 
 150 peers for 30 s, on ten cores, had no violation, but 11% of their packets were late.
 
+## 150 peers on one machine, against `8402b36`
+
+Seeds 1 to 3 ran alternately on one 32-core VM, with `--duration 40` and `--timeout 30s`. The new build was a late one of 0.3.0 with [two experimental changes](overloaded-machines.md), for which this workload has little use.
+
+| | New, by seed | `8402b36` |
+| --- | --- | --- |
+| Edits, p50, ms | 81; 90; 87 | 290; 301; 375 |
+| p99, ms | 407; 576; 408 | 2,421; 3,589; 3,492 |
+| CPU time of the peers, s | 304; 337; 282 | 617; 498; 570 |
+| Link bytes for each useful byte | 1.09; 1.10; 1.05 | 2.44; 2.29; 1.68 |
+| Half of the clips have a first copy, s | 17; 23; 12 | Unfinished; unfinished; 32 |
+| CPU time that the host withheld, s | 41; 5; 14 | 390; 4; 71 |
+| Violations | 28; 43; 0 | 133; 171; 123 |
+
+The shortened timeout was a mistake: only the last run of the new build finished its footage within it. The other five report P5, and also P1 and refusals, presumably from the final reads of unfinished clips.
+Those were not inspected, so these runs show speed and not correctness. In each, 2 to 11% of the emulated packets were over 10 ms late.
+
+Seed 3 with `--private` ran once on `f669eb2a`, on another VM and with `--timeout 60s`: p50 86 ms, p99 414 ms, 298 s of CPU time, and no violation.
+
 ## Wrong guesses and failures
 
 - A run failed to start on 3 of 140 machines, because the previous run's cables outlasted it while the kernel retransmitted on closed sockets. The router now removes them.
